@@ -197,7 +197,7 @@ func (p *Puller) keepContacts(ctx context.Context) {
 }
 
 func (p *Puller) clusterID() protocol.ClusterID {
-	return protocol.NewClusterID(p.etcdID.Lineage, p.catalog.ID())
+	return protocol.NewClusterID(p.etcdID.Lineage, p.catalog.Owner.ID())
 }
 
 // ClusterID implements protocol.Member.

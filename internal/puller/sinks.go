@@ -76,7 +76,7 @@ func (c sinkCatalog) Place(s sink.Sink) string {
 }
 
 func (c sinkCatalog) isHeld(sub *catalog.Subscription) bool {
-	_, held := c.Withheld(sub)
+	_, held := c.Owner.Withheld(sub)
 	return held
 }
 

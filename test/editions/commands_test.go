@@ -66,13 +66,13 @@ func (d *deployment) watchOthers(m *machine, claims bool) (check func()) {
 		return func() {}
 	}
 	running := slices.DeleteFunc(other.catalog.All(), func(sub *catalog.Subscription) bool {
-		reason, _ := other.catalog.Withheld(sub)
+		reason, _ := other.catalog.Owner.Withheld(sub)
 		return reason != ""
 	})
 	return func() {
 		_, _ = m.keepUp(), other.keepUp()
 		for _, sub := range running {
-			if reason, held := other.catalog.Withheld(other.catalog.Cached(sub.Name)); held {
+			if reason, held := other.catalog.Owner.Withheld(other.catalog.Cached(sub.Name)); held {
 				d.fail("with no claim, %s is now held at %s: %s", sub.Name, other.name, reason)
 			}
 		}

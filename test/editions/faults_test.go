@@ -183,8 +183,8 @@ func (d *deployment) startAll() {
 // restartExited does what systemd would.
 func (d *deployment) restartExited() {
 	for _, m := range d.machines {
-		if m.answers() && m.catalog.Err() != nil {
-			d.logf("%s exits: %v", m.name, m.catalog.Err())
+		if m.answers() && m.catalog.Owner.Err() != nil {
+			d.logf("%s exits: %v", m.name, m.catalog.Owner.Err())
 			d.kill(m)
 			d.start(m)
 		}

@@ -90,7 +90,7 @@ func (p *puller) stop() {
 // keepUp lets the puller do what it does every few seconds.
 func (p *puller) keepUp() error {
 	now := p.clock.Advance(0)
-	err := cmp.Or(p.catalog.Sync(p.life), p.catalog.Heartbeat(p.life))
+	err := cmp.Or(p.catalog.Sync(p.life), p.catalog.Owner.Heartbeat(p.life))
 	if err == nil {
 		p.beatTS = now
 	}
@@ -114,7 +114,7 @@ func (p *puller) leases(s *stream) (*catalog.Subscription, error) {
 	if _, err := p.catalog.Refresh(p.life, s.sub.Name); err != nil {
 		return nil, err
 	}
-	if err := p.catalog.CheckLedger(); err != nil {
+	if err := p.catalog.Owner.CheckListed(); err != nil {
 		return nil, err
 	}
 	return p.catalog.Identify(p.life, s.plan.Reader)

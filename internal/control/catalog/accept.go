@@ -62,7 +62,7 @@ func (c *Catalog) execute(ctx context.Context, a *acceptance) (*Subscription, er
 }
 
 func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
-	if err := cmp.Or(c.owner.AwaitOriginal(ctx), c.budget.admitHead(ctx)); err != nil {
+	if err := cmp.Or(c.Owner.AwaitOriginal(ctx), c.budget.admitHead(ctx)); err != nil {
 		return err
 	}
 	if a.env.Now, err = c.Now(ctx); err != nil {
@@ -83,7 +83,7 @@ func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
 // stage leaves nothing to abandon after an error.
 func (c *Catalog) stage(ctx context.Context, a *acceptance) (err error) {
 	if a.draft.NeedsFormat {
-		if err := c.owner.RequireFormat(ctx); err != nil {
+		if err := c.Owner.RequireFormat(ctx); err != nil {
 			return err
 		}
 	}
@@ -133,7 +133,7 @@ func (c *Catalog) upload(ctx context.Context, a *acceptance) (err error) {
 func (c *Catalog) publish(ctx context.Context, a *acceptance) (*Subscription, error) {
 	var refusal, unanswered error
 	sub, err := backend.Retry(ctx, func() (*Subscription, error) {
-		if refusal = cmp.Or(conditionOf(ctx).check(a.draft.Replaces.Subscription), c.owner.Stamp(ctx, a.draft, a.permit)); refusal != nil {
+		if refusal = cmp.Or(conditionOf(ctx).check(a.draft.Replaces.Subscription), c.Owner.Stamp(ctx, a.draft, a.permit)); refusal != nil {
 			return nil, nil
 		}
 		sub, err := c.swapState(ctx, a)
@@ -205,7 +205,7 @@ func (c *Catalog) swapState(ctx context.Context, a *acceptance) (*Subscription, 
 	conditionOf(ctx).noteOwnWrite(sub)
 	c.apply(updates...)
 	if d.Head.ImportTs != acceptTS { // An import settles all its names together.
-		_ = c.owner.Settle(ctx, name) // Or else whoever is to serve it does.
+		_ = c.Owner.Settle(ctx, name) // Or else whoever is to serve it does.
 	}
 	if previous != nil {
 		c.pd.TryRelease(ctx, previous.Epoch)

@@ -27,7 +27,7 @@ func (c *Catalog) Ack(ctx context.Context, name string, token []byte) error {
 		return fail.Invalid("the position comes from a peek, and cannot be acknowledged")
 	}
 	// The cache is good enough to try a write, which is conditional, but not to refuse or skip one.
-	sub, err := c.ack(ctx, c.lookup(name), reader, token, false)
+	sub, err := c.ack(ctx, c.Lookup(name), reader, token, false)
 	if errors.Is(err, fail.ErrConflict) {
 		sub, err = backend.Retry(ctx, func() (*Subscription, error) {
 			e, err := c.read(ctx, name)
@@ -49,7 +49,7 @@ func (c *Catalog) ack(ctx context.Context, e Standing, reader *pullerv1.Reader, 
 	} else if err != nil {
 		return nil, fail.ErrConflict
 	}
-	if err := c.owner.CheckServed(ctx, e.Subscription); err != nil { // A restored head has sessions that may have ended.
+	if err := c.Owner.CheckServed(ctx, e.Subscription); err != nil { // A restored head has sessions that may have ended.
 		return nil, err
 	}
 	next, at, isNews := e.AfterAck(reader, token)
@@ -85,7 +85,7 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	}
 	// The copy has gone back, so earlier exports vouch for more than it has.
 	head := proto.CloneOf(sub.Head)
-	if err := c.owner.Restamp(ctx, head, sub, next.TS); err != nil {
+	if err := c.Owner.Restamp(ctx, head, sub, next.TS); err != nil {
 		return err
 	}
 	if sub, err = c.swapHead(ctx, sub, head, write.when, backend.PutOp(write.key, write.update.progress)); err != nil {
@@ -93,7 +93,7 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	}
 	write.update.revision = sub.Revision()
 	c.apply(write.update)
-	return c.owner.Settle(ctx, sub.Name)
+	return c.Owner.Settle(ctx, sub.Name)
 }
 
 // CheckPast refuses a timestamp that the store has not reached.

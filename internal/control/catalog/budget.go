@@ -109,6 +109,9 @@ func (b *writeBudget) admitHead(ctx context.Context) error {
 	return status.FromContextError(ctx.Err()).Err()
 }
 
+// CheckQuota fails if etcd is too full for a write.
+func (c *cache) CheckQuota() error { return c.budget.checkRoom(0) }
+
 // AckWait returns about how long the write budget may keep a position from being stored. It is 0 while there is budget to spare.
 func (c *cache) AckWait() time.Duration {
 	if !c.budget.positions.isLow() {

@@ -100,7 +100,7 @@ func (c *cache) Changed() <-chan struct{} {
 // Progress returns the cached positions of sub's parts: their starting ones if
 // sub's generation is over. The caller must not modify the result.
 func (c *cache) Progress(sub *Subscription) Progress {
-	if e := c.lookup(sub.Name); e.Subscription != nil && e.SameAcceptance(sub) {
+	if e := c.Lookup(sub.Name); e.Subscription != nil && e.SameAcceptance(sub) {
 		return e.Progress
 	}
 	return subscription.StartOf(sub)
@@ -111,8 +111,8 @@ func (c *cache) withProgress(sub *Subscription) Standing {
 	return Standing{Subscription: sub, Progress: c.Progress(sub)}
 }
 
-// lookup returns name's cached state, whose Subscription is nil if there is none.
-func (c *cache) lookup(name string) Standing {
+// Lookup returns name's cached state, whose Subscription is nil if there is none.
+func (c *cache) Lookup(name string) Standing {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if e := c.entries[name]; e != nil {
@@ -133,7 +133,7 @@ func (c *cache) snapshot() []Standing {
 }
 
 // Cached returns the cached subscription, or nil.
-func (c *cache) Cached(name string) *Subscription { return c.lookup(name).Subscription }
+func (c *cache) Cached(name string) *Subscription { return c.Lookup(name).Subscription }
 
 // Revision returns the revision of etcd up to which the cache has missed nothing.
 func (c *cache) Revision() int64 {
@@ -291,7 +291,7 @@ func (c *cache) Standing(sub *Subscription) Standing {
 
 // Latest is Standing, but reports false if sub has been deleted.
 func (c *cache) Latest(sub *Subscription) (_ Standing, exists bool) {
-	e := c.lookup(sub.Name)
+	e := c.Lookup(sub.Name)
 	return e, e.Subscription != nil && e.ID == sub.ID
 }
 

@@ -115,7 +115,7 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 	}
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		c := &Catalog{owner: w.owner, cache: newCache()}
+		c := &Catalog{Owner: w.Owner, cache: newCache()}
 		var seen []int64
 		for watched := 0; watched < len(history); {
 			if random.IntN(3) > 0 {
@@ -128,7 +128,7 @@ func TestCacheNeverGoesBackward(t *testing.T) {
 				c.replace(history[watched].Header.Revision, updates)
 				watched++
 			}
-			if e := c.lookup("orders"); e.Subscription != nil {
+			if e := c.Lookup("orders"); e.Subscription != nil {
 				seen = append(seen, max(e.Revision(), e.Progress[0].Revision))
 			}
 		}

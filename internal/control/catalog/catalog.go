@@ -61,7 +61,7 @@ func Unreachable(ctx context.Context, server string, err error) error {
 }
 
 // Stepped is for a model, whose histories must repeat. Under the result a catalog does one thing at a time, and waits for no
-// clock. Run then only stores acknowledgements, and leaves Sync, Heartbeat and Err to its caller.
+// clock. Run then only stores acknowledgements, and leaves Sync, and the Owner's Heartbeat and Err, to its caller.
 func Stepped(ctx context.Context) context.Context { return backend.Stepped(ctx) }
 
 // DefaultHoldTTL is how long history is held for a position that does not advance.
@@ -83,7 +83,7 @@ type Config struct {
 	Self string
 	// LeaseTerm is how long a consumer may go on after it was fenced.
 	LeaseTerm time.Duration
-	// LedgerGrace, if set, shortens the time for which CheckLedger passes without the ledger.
+	// LedgerGrace, if set, shortens the time for which the process serves without the ledger.
 	LedgerGrace time.Duration
 	// HoldTTL is DefaultHoldTTL if 0.
 	HoldTTL time.Duration
@@ -103,10 +103,11 @@ type Config struct {
 type Catalog struct {
 	*cache
 	config Config
+	// Owner says which subscriptions this process may serve.
+	Owner *ownership.Owner
 	// SinkState is what sinks keep beside their positions.
 	SinkState *sinkstate.State
 
-	owner   *ownership.Owner
 	line    snapshotLine
 	etcd    *backend.Etcd
 	pd      *backend.PD
@@ -137,41 +138,15 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 	if cfg.CompactEtcd {
 		c.compactor = &compactor{etcd: cfg.Etcd, logger: logger, keep: keptHistory}
 	}
-	c.owner = ownership.New(records{c}, c.etcd, c.pd, ownership.Config{
+	c.Owner = ownership.New(c, c.etcd, c.pd, ownership.Config{
 		Registry: cmp.Or(cfg.Ledger, cfg.Etcd), Notebook: cfg.Witness, Self: cfg.Self, LeaseTerm: cfg.LeaseTerm,
 		Grace: cfg.LedgerGrace, OlderPullers: cfg.OlderPullers, Logger: logger,
 	})
-	c.SinkState = sinkstate.New(records{c}, c.etcd, c.owner)
-	if err := c.owner.Open(ctx); err != nil {
+	c.SinkState = sinkstate.New(c, c.etcd, c.Owner)
+	if err := c.Owner.Open(ctx); err != nil {
 		return nil, err
 	}
 	return c, nil
-}
-
-// records gives the catalog's own packages what its callers must not have.
-type records struct{ *Catalog }
-
-func (r records) Lookup(name string) Standing { return r.lookup(name) }
-func (r records) CheckRoom() error            { return r.budget.checkRoom(0) }
-
-func (r records) Read(ctx context.Context, name string, check func(*Subscription) error) (Standing, error) {
-	return r.readIf(ctx, name, check)
-}
-
-func (r records) Modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
-	return r.modify(ctx, name, edit)
-}
-
-func (r records) Suspend(ctx context.Context, sub *Subscription, reason string) error {
-	return r.suspend(ctx, sub, reason)
-}
-
-func (r records) Mend(ctx context.Context, subs []*Subscription) error {
-	return r.mendAll(ctx, subs, mending{count: uncounted})
-}
-
-func (r records) EndHolds(ctx context.Context, holds []uint64) error {
-	return r.handToKeeper(ctx, holds)
 }
 
 // Run keeps the cache fresh and commits acknowledgements. It outlasts every
@@ -181,19 +156,16 @@ func (c *Catalog) Run(ctx context.Context) error {
 	defer cancel()
 	var group sync.WaitGroup
 	if !backend.IsStepped(ctx) {
-		defer context.AfterFunc(c.owner.Usable(), cancel)()
-		for _, task := range []func(context.Context){c.follow, c.probeEtcd, c.owner.Run, c.storeReturns} {
+		defer context.AfterFunc(c.Owner.Usable(), cancel)()
+		for _, task := range []func(context.Context){c.follow, c.probeEtcd, c.Owner.Run, c.storeReturns} {
 			group.Go(func() { task(ctx) })
 		}
 	}
 	c.commitWrites(ctx)
 	group.Wait()
-	c.owner.Unlist(ctx)
-	return c.Err()
+	c.Owner.Unlist(ctx)
+	return c.Owner.Err()
 }
-
-// Err says why this process can no longer use the catalog, or returns nil.
-func (c *Catalog) Err() error { return context.Cause(c.owner.Usable()) }
 
 // SetScanCap stores the cluster's scan cap, if the conditions hold; 0 unsets it.
 func (c *Catalog) SetScanCap(ctx context.Context, scanCap uint32, when ...clientv3.Cmp) error {
@@ -207,30 +179,8 @@ func (c *Catalog) SetScanCap(ctx context.Context, scanCap uint32, when ...client
 // Now returns a fresh timestamp from the placement server.
 func (c *Catalog) Now(ctx context.Context) (uint64, error) { return c.pd.Now(ctx) }
 
-// ID tells this catalog from every other of its store.
-func (c *Catalog) ID() uint64 { return c.owner.ID() }
-
-// Heartbeat settles every name, gives the restored subscriptions their new epochs, and beats. Run calls it by itself.
-func (c *Catalog) Heartbeat(ctx context.Context) error { return c.owner.Heartbeat(ctx) }
-
-// CheckLedger fails if this process has been without the ledger for so long that another cluster may serve in its place.
-func (c *Catalog) CheckLedger() error { return c.owner.CheckListed() }
-
-// Withheld says why sub is not served, or returns "". If it is held, that lasts until somebody acts.
-func (c *Catalog) Withheld(sub *Subscription) (reason string, isHeld bool) {
-	return c.owner.Withheld(sub)
-}
-
-// FollowsAnother reports whether this process took the place of one that ran with another catalog, whose leases this etcd may lack.
-func (c *Catalog) FollowsAnother() bool { return c.owner.FollowsAnother() }
-
 // RequireFormat must precede a write that the last release would misread.
-func (c *Catalog) RequireFormat(ctx context.Context) error { return c.owner.RequireFormat(ctx) }
-
-// OtherHolders describes the other clusters that may hold history.
-func (c *Catalog) OtherHolders(ctx context.Context, safepoint uint64) ([]string, error) {
-	return c.owner.OtherHolders(ctx, safepoint)
-}
+func (c *Catalog) RequireFormat(ctx context.Context) error { return c.Owner.RequireFormat(ctx) }
 
 // definitions returns nil in a process that reads none.
 func (c *Catalog) definitions() Definitions {

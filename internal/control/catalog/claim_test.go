@@ -21,7 +21,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-func (w *world) beat() { w.t.Helper(); check(w.t, w.Heartbeat(w.ctx)) }
+func (w *world) beat() { w.t.Helper(); check(w.t, w.Owner.Heartbeat(w.ctx)) }
 
 func (w *world) importFrom(from *world) []*Subscription {
 	return must(w.Import(w.ctx, must(from.Export(w.ctx)), noCensus))
@@ -36,7 +36,7 @@ func (w *world) wantWithheld(name, cause string) {
 	w.t.Helper()
 	w.beat()
 	sub := w.Cached(name)
-	if reason, isHeld := w.Withheld(sub); !isHeld || !strings.Contains(reason, "resume "+name+" --claim") {
+	if reason, isHeld := w.Owner.Withheld(sub); !isHeld || !strings.Contains(reason, "resume "+name+" --claim") {
 		w.t.Fatalf("it is not held, or not told how to go on: %q", reason)
 	}
 	_, identify := w.Identify(w.ctx, reader(sub, 0))
@@ -182,15 +182,15 @@ func TestAPullerServesOnlyForAWhileWithoutTheLedger(t *testing.T) {
 	w := newStillWorld(t)
 	sub := w.consume("orders")
 	w.fake.SetDown(true)
-	if w.Heartbeat(w.ctx) == nil {
+	if w.Owner.Heartbeat(w.ctx) == nil {
 		t.Fatal("it has reached PD")
 	}
-	check(t, w.CheckLedger())
+	check(t, w.Owner.CheckListed())
 	must(w.Identify(w.ctx, reader(sub, 0)))
 	must(w.TakeOver(w.ctx, "orders", 0, nil))
 
 	w.fake.SetDown(false)
-	wantError(t, w.start(w.etcd, Config{LedgerGrace: time.Nanosecond}).CheckLedger(), codes.Unavailable, "ledger")
+	wantError(t, w.start(w.etcd, Config{LedgerGrace: time.Nanosecond}).Owner.CheckListed(), codes.Unavailable, "ledger")
 }
 
 // failingKV fails every transaction while down is set, and counts the others.

@@ -41,7 +41,7 @@ func TestACollectionWhileNoPullerRanOutlastsARestoreOfPD(t *testing.T) {
 			w.fake.SetHeedless(isHeedless)
 			w.lead(keeper, upTo(time.Hour))
 			w.beat()
-			w.owner.Unlist(w.ctx)
+			w.Owner.Unlist(w.ctx)
 
 			now := w.fake.Advance(upTo([]time.Duration{ownership.ShortestGCLifetime, DefaultHoldTTL, 3 * DefaultHoldTTL}[seed%3]))
 			collected, held := tso.Add(now, -ownership.ShortestGCLifetime), w.fake.Held()
@@ -67,14 +67,14 @@ func TestACollectionWhileNoPullerRanOutlastsARestoreOfPD(t *testing.T) {
 func TestAnAssumedSafepointOutlastsItsProcessAndBlamesNoCollector(t *testing.T) {
 	w := newListedWorld(t, catalogtest.Etcd(t))
 	forgotten := must(w.safepoint(w.ctx))
-	w.owner.Unlist(w.ctx)
+	w.Owner.Unlist(w.ctx)
 	w = w.restartPD(forgotten)
 	assumed := must(w.safepoint(w.ctx))
 	w.lead(newUpkeep(w.Catalog), 0)
 	if lifetime := w.CollectorLifetime(); assumed <= forgotten || lifetime != 0 {
 		t.Fatalf("the safepoint rose by %s, and the collector is said to ignore holds after %s", tso.Sub(assumed, forgotten), lifetime)
 	}
-	w.owner.Unlist(w.ctx)
+	w.Owner.Unlist(w.ctx)
 
 	w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
 	w.fake.Collect(forgotten)
@@ -90,7 +90,7 @@ func TestAPositionThatOnlyItsOwnHoldKeepsOutlastsARestartOfPD(t *testing.T) {
 	w.lead(newUpkeep(w.Catalog), time.Minute)
 	must(w.Seek(w.ctx, sub, safepoint, false, admission.Census{}))
 	w.beat()
-	w.owner.Unlist(w.ctx)
+	w.Owner.Unlist(w.ctx)
 	w.fake.Advance(time.Hour)
 	if w = w.restartPD(safepoint); must(w.safepoint(w.ctx)) != safepoint {
 		t.Error("the safepoint has passed a position that is held")
@@ -134,7 +134,7 @@ func TestAHoldsLastMoveOutlastsARestoreOfPD(t *testing.T) {
 				if held := w.fake.Held(); len(held) > 0 && held[0] != collected {
 					t.Fatalf("the hold is %s before where it should have moved", tso.Sub(collected, held[0]))
 				}
-				w.owner.Unlist(w.ctx)
+				w.Owner.Unlist(w.ctx)
 
 				w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Hour))
 				w.fake.Collect(forgotten)
@@ -158,7 +158,7 @@ func TestAHoldThatWasLoweredOutlastsARestartOfPD(t *testing.T) {
 	must(w.Seek(w.ctx, sub, safepoint, false, admission.Census{}))
 	w.lead(keeper, time.Second)
 	w.wantHeld(safepoint)
-	w.owner.Unlist(w.ctx)
+	w.Owner.Unlist(w.ctx)
 	w.fake.Advance(time.Hour)
 	if w = w.restartPD(safepoint); must(w.safepoint(w.ctx)) != safepoint {
 		t.Error("the safepoint has passed a position that is held")

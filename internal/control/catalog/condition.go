@@ -22,7 +22,7 @@ func (c *Catalog) If(ctx context.Context, name string, epoch, revision *uint64) 
 		return ctx, nil
 	}
 	ctx = context.WithValue(ctx, conditionKey{}, &condition{epoch, revision})
-	_, err := c.readIf(ctx, name, conditionOf(ctx).check)
+	_, err := c.ReadIf(ctx, name, conditionOf(ctx).check)
 	return ctx, err
 }
 

@@ -40,20 +40,20 @@ func TestAHeldSubscriptionKeepsItsHistoryWhileItsClusterIsStopped(t *testing.T) 
 	w.importFrom(old)
 	old = old.start(old.etcd, Config{Self: "old"})
 	old.wantWithheld("orders", "another cluster")
-	old.owner.Unlist(w.ctx)
+	old.Owner.Unlist(w.ctx)
 
 	acked := w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(must(w.TakeOver(w.ctx, "orders", 0, nil)), 0, acked)))
 	w.beat()
 	w.leadInformed(k, 10*time.Second)
 	w.wantHeld(start, acked)
-	if holders := must(w.OtherHolders(w.ctx, start)); !strings.Contains(fmt.Sprint(holders), "orders") {
+	if holders := must(w.Owner.OtherHolders(w.ctx, start)); !strings.Contains(fmt.Sprint(holders), "orders") {
 		t.Errorf("the status names %q", holders)
 	}
 
 	check(t, old.Delete(w.ctx, "orders"))
 	old.beat()
-	old.owner.Unlist(w.ctx)
+	old.Owner.Unlist(w.ctx)
 	w.beat()
 	w.leadInformed(k, 10*time.Second)
 	if slices.Contains(w.fake.Held(), start) {
@@ -81,7 +81,7 @@ func TestARestoreOfPDBringsNoCollectedHistoryBack(t *testing.T) {
 	w.fake.Collect(w.fake.Advance(time.Hour))
 	must(w.safepoint(w.ctx)) // as its keeper does
 	w.beat()
-	w.owner.Unlist(w.ctx)
+	w.Owner.Unlist(w.ctx)
 
 	w.fake = catalogtest.NewStoreAt(w.fake.Advance(time.Minute))
 	w.fake.Collect(safepoint)

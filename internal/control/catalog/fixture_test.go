@@ -177,7 +177,7 @@ func noCensus(context.Context, keys.Set) (admission.Census, error) { return admi
 
 // Fail marks sub as failed, as the keeper would, unless its generation is over.
 func (c *Catalog) Fail(ctx context.Context, sub *Subscription, reason string) error {
-	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+	_, err := c.Modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
 		if current.SameAcceptance(sub) && head.Failure == "" {
 			head.Failure = reason
 		}

@@ -71,7 +71,7 @@ func (c *Catalog) decodeHead(ctx context.Context, name string, kv *mvccpb.KeyVal
 	if len(head.Sessions) != len(shape.Parts) {
 		return nil, backend.Damaged(string(kv.Key))
 	}
-	subscription.ForgetGuess(head, shape, max(ownership.FirstID(c.owner.Meta()), head.ImportTs))
+	subscription.ForgetGuess(head, shape, max(ownership.FirstID(c.Owner.Meta()), head.ImportTs))
 	return subscription.New(name, head, shape, kv.ModRevision), nil
 }
 

@@ -88,7 +88,7 @@ func TestStoredFormat(t *testing.T) {
 	want.Subscriptions[0].SkippedRows = true // or whether rows were skipped
 	want.Subscriptions[1].UnseenRows = 0     // or that a seek had skipped only changes
 	want.Subscriptions[1].SnapshotTs = 0     // or when its snapshot had begun
-	want.CatalogId = old.owner.Meta().CatalogId
+	want.CatalogId = old.Owner.Meta().CatalogId
 	got := must(old.Export(w.ctx))
 	want.Subscriptions[0].Takeovers = got.Subscriptions[0].Takeovers // which has that session too
 	if !proto.Equal(got, want) {
@@ -96,7 +96,7 @@ func TestStoredFormat(t *testing.T) {
 	}
 	orders := old.Cached("orders")
 	expiry := func(c *Catalog) uint64 {
-		return c.pd.Holds.KeptUntil(needOf(c.lookup("orders")), &catalogv1.Hold{ExpireTs: math.MaxUint64})
+		return c.pd.Holds.KeptUntil(needOf(c.Lookup("orders")), &catalogv1.Hold{ExpireTs: math.MaxUint64})
 	}
 	if !reflect.DeepEqual(orders.Census, census) || old.ScanCap() != 4 || old.Cached("wide").Failure != "history is gone" ||
 		expiry(old) != expiry(w.Catalog) {
@@ -119,7 +119,7 @@ func TestPullerThatCannotReadTheCatalogStopsAndSaysWhy(t *testing.T) {
 	for _, err := range []error{exportErr, takeOverErr, createErr, paused.Confirm(w.ctx)} {
 		wantError(t, err, codes.Unavailable, "upgrade this puller")
 	}
-	if paused.owner.Usable().Err() == nil || w.revision() != before {
+	if paused.Owner.Usable().Err() == nil || w.revision() != before {
 		t.Error("the paused puller goes on, or has written to the catalog")
 	}
 }

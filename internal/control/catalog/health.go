@@ -41,7 +41,7 @@ func (c *Catalog) EtcdError() string {
 		return "etcd does not answer"
 	case c.health.emptied.Load():
 		return ownership.EmptiedMessage
-	case c.owner.IsCutOff():
+	case c.Owner.IsCutOff():
 		return ownership.RegistryName + " does not answer"
 	case c.budget.checkRoom(0) != nil:
 		return "etcd is nearly full"

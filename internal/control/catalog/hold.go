@@ -79,7 +79,7 @@ func (l holdLedger) Record(ctx context.Context, previous, next *catalogv1.Hold, 
 }
 
 func (l holdLedger) Announce(ctx context.Context, hold *catalogv1.Hold, isPlaced bool) error {
-	return l.catalog.owner.Announce(ctx, hold, isPlaced)
+	return l.catalog.Owner.Announce(ctx, hold, isPlaced)
 }
 
 func (l holdLedger) CatchUp(ctx context.Context) error {
@@ -145,7 +145,7 @@ func (c *Catalog) storeReturns(ctx context.Context) {
 
 // offerReturn reports whether the return still had to be stored.
 func (c *Catalog) offerReturn(returned returnedPart, at uint64) bool {
-	e := c.lookup(returned.name)
+	e := c.Lookup(returned.name)
 	if e.Subscription == nil || e.Head.AcceptTs != returned.acceptTS || e.Progress[returned.part].AdvanceTS >= at {
 		return false
 	}

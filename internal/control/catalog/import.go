@@ -36,14 +36,14 @@ type restoring struct {
 func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count CountShards) ([]*Subscription, error) {
 	parsed, err := exports.Parse(export, c.pd.Store.ClusterID())
 	if err == nil && slices.ContainsFunc(parsed, func(in *exports.Import) bool { return in.Exported.Rules().NeedsFormat() }) {
-		err = c.owner.RequireFormat(ctx)
+		err = c.Owner.RequireFormat(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
 	all := convert.Each(parsed, func(in *exports.Import) *restoring { return &restoring{Import: in} })
 	names := convert.Each(parsed, func(in *exports.Import) string { return in.Exported.Name })
-	if err := c.owner.Settle(ctx, names...); err != nil {
+	if err := c.Owner.Settle(ctx, names...); err != nil {
 		return nil, err
 	}
 	if err := backend.ForEach(ctx, all, c.findImported); err != nil {
@@ -63,7 +63,7 @@ func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count C
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(backend.ForEach(ctx, all, c.importSettings), c.owner.Settle(ctx, names...), c.importClusterState(ctx, export)); err != nil {
+	if err := cmp.Or(backend.ForEach(ctx, all, c.importSettings), c.Owner.Settle(ctx, names...), c.importClusterState(ctx, export)); err != nil {
 		return nil, err
 	}
 	return convert.Each(all, func(r *restoring) *Subscription { return r.result }), nil
@@ -83,7 +83,7 @@ func (c *Catalog) findImported(ctx context.Context, r *restoring) error {
 		r.result = e.Subscription
 	case e.ID != r.Exported.ID:
 		return status.Errorf(codes.AlreadyExists, "the name %q is in use by another subscription; delete that one to import this", name)
-	case r.IsMend || c.owner.VerdictOf(e.Subscription) >= ownership.NeedsEpoch || r.Supersedes(e.Subscription):
+	case r.IsMend || c.Owner.VerdictOf(e.Subscription) >= ownership.NeedsEpoch || r.Supersedes(e.Subscription):
 		r.acceptance.before = e
 		r.Replace(e)
 	default:
@@ -98,7 +98,7 @@ func (c *Catalog) review(ctx context.Context, all []*restoring, force bool) erro
 	if err != nil {
 		return err
 	}
-	answers, err := c.owner.AskForImports(ctx, convert.Each(all, func(r *restoring) Standing { return r.Exported }), force)
+	answers, err := c.Owner.AskForImports(ctx, convert.Each(all, func(r *restoring) Standing { return r.Exported }), force)
 	for i, answer := range answers {
 		all[i].acceptance.permit, all[i].refusal = answer.Permit, answer.Refusal
 		all[i].Recall(answer.History, safepoint)
@@ -166,7 +166,7 @@ func (c *Catalog) importSettings(ctx context.Context, r *restoring) (err error) 
 	if len(r.LaterSettings(r.result)) == 0 {
 		return nil
 	}
-	r.result, err = c.modify(ctx, r.Exported.Name, func(sub *Subscription, head *catalogv1.Head) error {
+	r.result, err = c.Modify(ctx, r.Exported.Name, func(sub *Subscription, head *catalogv1.Head) error {
 		r.UpdateSettings(sub, head)
 		return nil
 	})
@@ -192,11 +192,11 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 		export.ScanCap = new(uint32(scanCap))
 	}
 	placed, _ := c.placedHold()
-	export.Holds, export.CatalogId = backend.TermsOf(placed), c.ID()
+	export.Holds, export.CatalogId = backend.TermsOf(placed), c.Owner.ID()
 	page, more := c.Page(after)
 	splitKeys := c.surveySplits(ctx, page)
 	for _, listed := range page {
-		if e := c.lookup(listed.Name); e.Subscription != nil {
+		if e := c.Lookup(listed.Name); e.Subscription != nil {
 			exported, atStake := exports.Of(e), e.KeysAtStake()
 			exported.SplitKeys = atStake.Outline(splitKeys(e.Subscription).Meeting(atStake.Span())).Proto()
 			export.Subscriptions = append(export.Subscriptions, exported)
@@ -206,7 +206,7 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 		export.NextAfter = &page[len(page)-1].Name
 	}
 	// A backup that is older than this export must be behind the heartbeat, or it could undo acknowledgements under the same stamps.
-	c.owner.TryBeat(ctx)
+	c.Owner.TryBeat(ctx)
 	return export, nil
 }
 
@@ -236,5 +236,5 @@ func (c *Catalog) importClusterState(ctx context.Context, export *fairfeedv1.Exp
 	if !export.GetOldClusterGone() { // Its holds then go once it has no name left.
 		return nil
 	}
-	return c.owner.EndOldCluster(ctx, export)
+	return c.Owner.EndOldCluster(ctx, export)
 }

@@ -24,7 +24,7 @@ func (w *world) storeAsWhole(sub *Subscription) *Subscription {
 func TestACopyThatAReleaseWronglyRecordedAsWholeIsNot(t *testing.T) {
 	w := newWorld(t)
 	w.createTable()
-	w.owner.Meta().FormerIds = []uint64{w.Cached("s").ID + 1}
+	w.Owner.Meta().FormerIds = []uint64{w.Cached("s").ID + 1}
 	w.fake.Advance(time.Second)
 	sub := w.storeAsWhole(must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{})))
 	if !sub.SkippedRows() || !must(w.Export(w.ctx)).Subscriptions[0].SkippedRows {
@@ -61,7 +61,7 @@ func TestAGuessThatWasExportedIsNotTrusted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
-			catalogID = w.ID()
+			catalogID = w.Owner.ID()
 			w.createTable()
 			for _, step := range c.steps {
 				w.fake.Advance(time.Second)

@@ -25,7 +25,7 @@ import (
 // Find returns the subscription that spec has already created, or nil if the
 // name is free. It fails with ALREADY_EXISTS if the name has other settings.
 func (c *Catalog) Find(ctx context.Context, spec Spec) (*Subscription, error) {
-	e, err := c.readIf(ctx, spec.Name, spec.Conflict)
+	e, err := c.ReadIf(ctx, spec.Name, spec.Conflict)
 	return e.Subscription, fail.UnlessDeleted(err)
 }
 
@@ -55,7 +55,7 @@ func (c *Catalog) createDivided(ctx context.Context, spec Spec, division admissi
 func (c *Catalog) prepareCreate(ctx context.Context, create command.Creation) (a *acceptance, err error) {
 	a = new(acceptance)
 	spec, place := create.Spec, subscription.PlaceFor(create.Spec.Options.Sink, create.Spec.SinkPlace)
-	if a.permit, err = c.owner.AskForName(ctx, &create); err != nil {
+	if a.permit, err = c.Owner.AskForName(ctx, &create); err != nil {
 		return nil, err
 	}
 	var deleted *catalogv1.Tombstone
@@ -63,10 +63,10 @@ func (c *Catalog) prepareCreate(ctx context.Context, create command.Creation) (a
 		return nil, err
 	}
 	if create.HasPredecessor = create.HasPredecessor || a.tombstone != 0; deleted.SinkPlace == spec.SinkPlace {
-		create.Uncleared = keys.SetFromProto(deleted.Uncleared).Subtract(c.owner.FollowedAt(place, spec.SinkPlace, 0))
+		create.Uncleared = keys.SetFromProto(deleted.Uncleared).Subtract(c.Owner.FollowedAt(place, spec.SinkPlace, 0))
 	}
 	a.command = create
-	return a, c.owner.AskForPlace(ctx, &a.permit, spec.Name, place, spec.Ranges.Union(create.Uncleared), spec.Claim)
+	return a, c.Owner.AskForPlace(ctx, &a.permit, spec.Name, place, spec.Ranges.Union(create.Uncleared), spec.Claim)
 }
 
 // Change changes a subscription in place. Keys that it already has, or already lacks, are no error.
@@ -76,7 +76,7 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		if a.before, err = c.read(ctx, change.Name); err != nil {
 			return nil, err
 		}
-		if err := c.owner.CheckOwned(ctx, a.before.Subscription, ownership.Blocked); err != nil {
+		if err := c.Owner.CheckOwned(ctx, a.before.Subscription, ownership.Blocked); err != nil {
 			return nil, err
 		}
 		sub, err := c.executeAt(ctx, a, a.before.Place(), change.Add.Subtract(a.before.Ranges))
@@ -134,7 +134,7 @@ func (c *Catalog) seek(ctx context.Context, s command.Seek) (*Subscription, erro
 
 // executeAt executes a change or a seek that takes some keys at a topic or a receiver, unless that is "".
 func (c *Catalog) executeAt(ctx context.Context, a *acceptance, place string, taken keys.Set) (_ *Subscription, err error) {
-	if err := c.owner.AskForPlace(ctx, &a.permit, a.before.Name, place, taken, false); err != nil {
+	if err := c.Owner.AskForPlace(ctx, &a.permit, a.before.Name, place, taken, false); err != nil {
 		return nil, err
 	}
 	if a.env.Safepoint, err = c.pd.Safepoint(ctx); err != nil {
@@ -177,7 +177,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 	if err != nil || sub == nil {
 		return err
 	}
-	c.owner.NoteDelete(ctx, sub)
+	c.Owner.NoteDelete(ctx, sub)
 	c.pd.TryRelease(ctx, sub.Epoch)
 	return nil
 }
@@ -185,9 +185,9 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 // Update sets whichever of the pause, the scan rate, the priority and the copy a request has. CheckPriority must have passed it. Open streams go on.
 func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscriptionRequest) (*Subscription, error) {
 	var resumedTS uint64
-	sub, err := c.modify(ctx, request.GetName(), func(sub *Subscription, head *catalogv1.Head) (err error) {
+	sub, err := c.Modify(ctx, request.GetName(), func(sub *Subscription, head *catalogv1.Head) (err error) {
 		if resumedTS = 0; request.Paused != nil && !*request.Paused {
-			if err = c.owner.CheckOwned(ctx, sub, ownership.NeedsEpoch); err == nil {
+			if err = c.Owner.CheckOwned(ctx, sub, ownership.NeedsEpoch); err == nil {
 				resumedTS, err = c.Now(ctx)
 			}
 			if err != nil {
@@ -210,8 +210,8 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 	return sub, err
 }
 
-// modify applies edit to a copy of name's current head, and stores it if it differs.
-func (c *Catalog) modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
+// Modify applies edit to a copy of name's current head, and stores it if it differs.
+func (c *Catalog) Modify(ctx context.Context, name string, edit func(*Subscription, *catalogv1.Head) error) (*Subscription, error) {
 	return backend.Retry(ctx, func() (*Subscription, error) {
 		sub, err := c.Refresh(ctx, name)
 		if err != nil {

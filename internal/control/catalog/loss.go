@@ -45,7 +45,7 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 		if !affected(sub) {
 			return nil
 		}
-		_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+		_, err := c.Modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
 			if !affected(current) {
 				return nil
 			}
@@ -54,17 +54,17 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 				reason = strings.ReplaceAll(reason, lost.String(), row.Widen(lost).String())
 			}
 			head.Lost, head.Failure = true, strings.ToValidUTF8(reason, "?")+"; seek with a snapshot to go on"
-			if c.owner.VerdictOf(current) >= ownership.NeedsEpoch {
+			if c.Owner.VerdictOf(current) >= ownership.NeedsEpoch {
 				return nil
 			}
-			err := c.owner.Restamp(ctx, head, current, 0)
+			err := c.Owner.Restamp(ctx, head, current, 0)
 			head.LossStamp = head.Stamp
 			return err
 		})
 		if err != nil {
 			return fail.UnlessDeleted(err)
 		}
-		return c.owner.Settle(ctx, sub.Name)
+		return c.Owner.Settle(ctx, sub.Name)
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 func TestTheHoldsOfOtherClustersAndOfRestoresAreNamed(t *testing.T) {
 	want := func(c *Catalog, safepoint uint64, holders string) {
 		t.Helper()
-		if got := strings.Join(must(c.OtherHolders(t.Context(), safepoint)), "; "); got != holders {
+		if got := strings.Join(must(c.Owner.OtherHolders(t.Context(), safepoint)), "; "); got != holders {
 			t.Errorf("history is held by %q, want %q", got, holders)
 		}
 	}

@@ -126,7 +126,7 @@ func TestASinkThatFindsItsKeysTakenAtItsPlaceIsHeldUntilItMoves(t *testing.T) {
 	w.createAt("first", span("a", "z"))
 	_, err := w.SinkState.BindSink(w.ctx, "late", &fairfeedv1.SinkIdentity{Place: "here"}, anyOwner)
 	wantError(t, err, codes.FailedPrecondition, `subscription "first" delivers`)
-	if _, isHeld := w.Withheld(w.Cached("late")); !isHeld {
+	if _, isHeld := w.Owner.Withheld(w.Cached("late")); !isHeld {
 		t.Error("its status does not say so")
 	}
 	must(w.MoveSink(w.ctx, w.Cached("late"), topicURI, "there", true, true, admission.Census{}))

@@ -98,15 +98,15 @@ func (c *Catalog) endSharedHold(ctx context.Context, hold *provisionalHold, mayB
 	case !mayBeInUse:
 		c.abandon(ctx, hold)
 	default:
-		if err := c.handToKeeper(context.WithoutCancel(ctx), []uint64{hold.id}, clientv3.OpDelete(backend.UploadKey(hold.id))); err != nil {
+		if err := c.HandToKeeper(context.WithoutCancel(ctx), []uint64{hold.id}, clientv3.OpDelete(backend.UploadKey(hold.id))); err != nil {
 			c.logger.Warn("cannot release a GC hold yet", "hold", gchold.Name(hold.id), "error", err)
 		}
 	}
 }
 
-// handToKeeper lists holds among the earlier terms, and runs ops. The keeper then
+// HandToKeeper lists holds among the earlier terms, and runs ops. The keeper then
 // releases them, once its own hold covers every subscription that was stored before.
-func (c *Catalog) handToKeeper(ctx context.Context, holds []uint64, ops ...clientv3.Op) error {
+func (c *Catalog) HandToKeeper(ctx context.Context, holds []uint64, ops ...clientv3.Op) error {
 	_, err := backend.Retry(ctx, func() (int64, error) {
 		found, err := c.getCurrent(ctx, backend.HoldKey)
 		if err != nil {

@@ -39,8 +39,8 @@ func (c *Catalog) Refresh(ctx context.Context, name string) (*Subscription, erro
 	return e.Subscription, err
 }
 
-// readIf is read, and fails too if check does.
-func (c *Catalog) readIf(ctx context.Context, name string, check func(*Subscription) error) (Standing, error) {
+// ReadIf is read, and fails too if check does.
+func (c *Catalog) ReadIf(ctx context.Context, name string, check func(*Subscription) error) (Standing, error) {
 	e, err := c.read(ctx, name)
 	if err == nil {
 		err = check(e.Subscription)
@@ -59,14 +59,14 @@ func (c *Catalog) read(ctx context.Context, name string) (Standing, error) {
 	// Chunks go only with their head, so the same head without them twice is damage.
 	var orphan int64
 	for {
-		cached := c.lookup(name)
+		cached := c.Lookup(name)
 		resp, err := c.getCurrent(ctx, backend.SubscriptionPrefix(name), clientv3.WithPrefix())
 		if err == nil && isAheadOf(cached, resp.Kvs) {
-			err = c.owner.StopForRestore()
+			err = c.Owner.StopForRestore()
 		} else if err == nil {
 			err = c.applyRead(ctx, name, resp)
 		}
-		switch e := c.lookup(name); {
+		switch e := c.Lookup(name); {
 		case errors.Is(err, errShapeGone) && orphan != resp.Kvs[0].ModRevision:
 			orphan = resp.Kvs[0].ModRevision
 		case errors.Is(err, errShapeGone):
@@ -183,7 +183,7 @@ func (c *Catalog) watch(ctx context.Context) error {
 				continue
 			}
 			if string(event.Kv.Key) == backend.MetaKey {
-				if err := c.owner.CheckMeta(event.Kv.Value); err != nil {
+				if err := c.Owner.CheckMeta(event.Kv.Value); err != nil {
 					return err
 				}
 			}
@@ -226,13 +226,13 @@ func (c *Catalog) getCurrent(ctx context.Context, key string, opts ...clientv3.O
 	meta := backend.FirstKV(resp, 1)
 	switch {
 	case resp.Header.Revision < seen && meta.ModRevision != 0:
-		return nil, c.owner.StopForRestore()
+		return nil, c.Owner.StopForRestore()
 	case resp.Header.Revision < seen:
 		return nil, fail.Refused("etcd went back from revision %d to %d: if it was wiped or restored, restart the pullers", seen, resp.Header.Revision)
 	case meta.ModRevision == 0: // Run goes on, since a restart would make an empty catalog, and so end the alert.
 		return nil, fail.Unavailable(ownership.EmptiedMessage)
 	}
-	if err := c.owner.CheckMeta(meta.Value); err != nil {
+	if err := c.Owner.CheckMeta(meta.Value); err != nil {
 		return nil, err
 	}
 	records := (*clientv3.GetResponse)(resp.Responses[0].GetResponseRange())

@@ -96,7 +96,7 @@ func TestAWebhookThatHasYetToAcknowledgeKeepsNoOtherFromItsKeys(t *testing.T) {
 	w := newWorld(t)
 	check(t, w.createHook("down", "http://one/", "", span("a", "m")))
 	w.start(w.etcd, Config{Self: "running"})
-	must(w.modify(w.ctx, "down", func(_ *Subscription, head *catalogv1.Head) error {
+	must(w.Modify(w.ctx, "down", func(_ *Subscription, head *catalogv1.Head) error {
 		head.HasStrays = true
 		return nil
 	}))

@@ -29,13 +29,13 @@ func (c *Catalog) Claim(ctx context.Context, names []string, count CountShards) 
 		names = subscription.NamesOf(c.All())
 	}
 	if err == nil {
-		err = c.owner.Settle(ctx, names...)
+		err = c.Owner.Settle(ctx, names...)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if sub := c.Cached(name); sub != nil && c.owner.VerdictOf(sub) >= ownership.Blocked {
+		if sub := c.Cached(name); sub != nil && c.Owner.VerdictOf(sub) >= ownership.Blocked {
 			claimed = append(claimed, sub)
 		}
 	}
@@ -49,10 +49,15 @@ func (c *Catalog) MendForPosition(ctx context.Context, sub *Subscription, token 
 	if err != nil || issued.SubscriptionId != sub.ID || issued.Epoch <= sub.Epoch || sub.Head.Spec.Sink != "" {
 		return err
 	}
-	if err := cmp.Or(c.CheckPast(ctx, issued.Epoch), c.owner.Settle(ctx, sub.Name), c.owner.CheckServed(ctx, sub)); err != nil {
+	if err := cmp.Or(c.CheckPast(ctx, issued.Epoch), c.Owner.Settle(ctx, sub.Name), c.Owner.CheckServed(ctx, sub)); err != nil {
 		return err
 	}
 	return c.mendAll(ctx, []*Subscription{sub}, mending{count: uncounted, asked: true, doubted: true})
+}
+
+// Mend gives subscriptions from before a restore their new epochs, or suspends them. It is for the Owner.
+func (c *Catalog) Mend(ctx context.Context, subs []*Subscription) error {
+	return c.mendAll(ctx, subs, mending{count: uncounted})
 }
 
 type mending struct {
@@ -67,7 +72,7 @@ type mending struct {
 func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending) error {
 	var all []*restoring
 	for _, sub := range subs {
-		if e := c.lookup(sub.Name); e.Subscription != nil && e.Stamp() == sub.Stamp() {
+		if e := c.Lookup(sub.Name); e.Subscription != nil && e.Stamp() == sub.Stamp() {
 			in, err := exports.MendOf(e, how.asked, how.doubted)
 			if err != nil {
 				return err
@@ -90,9 +95,9 @@ func (c *Catalog) mendAll(ctx context.Context, subs []*Subscription, how mending
 		if code := status.Code(r.refusal); how.asked || ctx.Err() != nil || slices.Contains([]codes.Code{codes.OK, codes.Unavailable, codes.NotFound}, code) {
 			return nil
 		}
-		return c.suspend(ctx, r.acceptance.before.Subscription, "it cannot go on by itself after a restore: "+status.Convert(r.refusal).Message())
+		return c.Suspend(ctx, r.acceptance.before.Subscription, "it cannot go on by itself after a restore: "+status.Convert(r.refusal).Message())
 	})
-	err = cmp.Or(err, c.owner.Settle(ctx, subscription.NamesOf(subs)...))
+	err = cmp.Or(err, c.Owner.Settle(ctx, subscription.NamesOf(subs)...))
 	for _, in := range all {
 		if how.asked || status.Code(in.refusal) == codes.Unavailable {
 			err = cmp.Or(err, in.refusal)

@@ -53,7 +53,7 @@ func TestAfterEtcdIsRestoredWhatIsCurrentGoesOnAndTheRestIsHeld(t *testing.T) {
 	}
 	latest, export := w.settle("imported"), must(w.Export(w.ctx))
 	w.create("later", 1, span("a", "z"))
-	if restarted := w.openOn(w.etcd); restarted.ID() != w.ID() {
+	if restarted := w.openOn(w.etcd); restarted.Owner.ID() != w.Owner.ID() {
 		t.Fatal("a restart was taken for a restore")
 	}
 
@@ -160,7 +160,7 @@ func TestAnImportEndsTheHoldsOfTwoRestores(t *testing.T) {
 	export.OldClusterGone = new(true)
 	must(restored.Import(w.ctx, export, noCensus))
 	restored.beat()
-	for _, hold := range append(backend.TermsOf(w.storedHold()), once.owner.Meta().RestoredTs) {
+	for _, hold := range append(backend.TermsOf(w.storedHold()), once.Owner.Meta().RestoredTs) {
 		if !slices.Contains(backend.TermsOf(restored.storedHold()), hold) {
 			t.Errorf("hold %d stays", hold)
 		}
@@ -377,8 +377,8 @@ func TestTheLastRequestOfAnImportEndsTheHoldOfARestore(t *testing.T) {
 			request.NextAfter = &exported.Spec.Name
 		}
 		must(restored.Import(w.ctx, request, noCensus))
-		check(t, restored.Heartbeat(w.ctx))
-		for _, hold := range append(backend.TermsOf(w.storedHold()), restored.owner.Meta().RestoredTs) {
+		check(t, restored.Owner.Heartbeat(w.ctx))
+		for _, hold := range append(backend.TermsOf(w.storedHold()), restored.Owner.Meta().RestoredTs) {
 			if ended := slices.Contains(backend.TermsOf(restored.storedHold()), hold); ended != (i == 1) {
 				t.Errorf("request %d ends hold %d: %t", i, hold, ended)
 			}
@@ -405,7 +405,7 @@ func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
 		t.Errorf("the store holds %v, want the restore's hold and one more at %d", held, collected)
 	}
 	for _, sub := range restored.All() {
-		if tooOld := sub.Name == "too-old"; (sub.Head.Held != "") != tooOld || (sub.Epoch < restored.owner.Meta().RestoredTs) != tooOld {
+		if tooOld := sub.Name == "too-old"; (sub.Head.Held != "") != tooOld || (sub.Epoch < restored.Owner.Meta().RestoredTs) != tooOld {
 			t.Errorf("%s has epoch %d, and the failure %q", sub.Name, sub.Epoch, sub.Failure)
 		}
 	}

@@ -74,9 +74,9 @@ func TestAfterPDIsRestoredAPullerWaitsForPeersThatTheBackupDoesNotListAsRunning(
 			pd, elect := electing(t, catalogtest.Etcd(t))
 			w := newListedWorld(t, pd)
 			if w.consume("orders"); test.hadPeer {
-				w.start(pd, Config{Self: "stopped"}).owner.Unlist(w.ctx)
+				w.start(pd, Config{Self: "stopped"}).Owner.Unlist(w.ctx)
 			}
-			w.owner.Unlist(w.ctx)
+			w.Owner.Unlist(w.ctx)
 			w.fake.Advance(2 * ownership.ListedFor)
 			elect()
 			config := Config{Self: "peer", Witness: scratch.NewNotebook(t.TempDir())}
@@ -104,12 +104,12 @@ func TestAPullerThatWaitedForItsWitnessOpensTheCatalogAgain(t *testing.T) {
 
 	empty := w.restorePD(backup, nil)
 	witness := w.restorePD(backup, w.config.Witness)
-	wantError(t, empty.Heartbeat(w.ctx), codes.Unavailable, "restored")
-	if err := empty.Err(); !errors.Is(err, ownership.ErrReopen) {
+	wantError(t, empty.Owner.Heartbeat(w.ctx), codes.Unavailable, "restored")
+	if err := empty.Owner.Err(); !errors.Is(err, ownership.ErrReopen) {
 		t.Fatalf("it stopped with %v", err)
 	}
-	if again := w.restorePD(backup, nil); again.ID() != witness.ID() {
-		t.Errorf("it opened catalog %d, and its witness %d", again.ID(), witness.ID())
+	if again := w.restorePD(backup, nil); again.Owner.ID() != witness.Owner.ID() {
+		t.Errorf("it opened catalog %d, and its witness %d", again.Owner.ID(), witness.Owner.ID())
 	}
 }
 
@@ -132,7 +132,7 @@ func TestARollCallEnds(t *testing.T) {
 		elects bool
 		end    func(peer *world)
 	}{
-		"at the peer's next look":       {false, func(peer *world) { check(peer.t, peer.owner.Look(peer.ctx)) }},
+		"at the peer's next look":       {false, func(peer *world) { check(peer.t, peer.Owner.Look(peer.ctx)) }},
 		"soon after a crash":            {false, func(peer *world) { peer.fake.Advance(ownership.ShortPeerWait) }},
 		"later if PD has restarted too": {true, func(peer *world) { peer.fake.Advance(ownership.ListedFor) }},
 	} {
@@ -173,7 +173,7 @@ func TestACloneThatIsStartedBeforeTheNextHeartbeatLeavesItsOriginalRunning(t *te
 	clone.beat()
 	_, err := clone.Change(w.ctx, Change{Name: "orders", Rescan: sub.Ranges}, noCensus)
 	wantError(t, err, codes.Unavailable, "was not restored")
-	check(t, w.owner.Look(w.ctx))
+	check(t, w.Owner.Look(w.ctx))
 	clone.wantTakeoverWaits(ownership.RestoredMessage)
 	clone = w.start(copied, Config{Self: "clone"})
 	w.beat()

@@ -21,7 +21,7 @@ func (c *Catalog) Identify(ctx context.Context, reader *pullerv1.Reader) (*Subsc
 	if err != nil {
 		return nil, err
 	}
-	return sub, cmp.Or(c.owner.CheckServed(ctx, sub), sub.CheckReader(reader))
+	return sub, cmp.Or(c.Owner.CheckServed(ctx, sub), sub.CheckReader(reader))
 }
 
 // OtherSessionError means that a part's consumer is not the one that a takeover named.
@@ -41,18 +41,18 @@ func (c *Catalog) TakeOver(ctx context.Context, name string, part uint32, sessio
 		return sub.AdmitConsumer()
 	})
 	if err == nil {
-		c.owner.RecordTakeover(ctx, sub, part)
+		c.Owner.RecordTakeover(ctx, sub, part)
 	}
 	return sub, err
 }
 
 // TakeOverSink is TakeOver for a process that runs the sink. It changes nothing if check, which sees the current subscription, fails.
 func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, check func(*Subscription) error) (*Subscription, error) {
-	return c.modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
+	return c.Modify(ctx, name, func(sub *Subscription, head *catalogv1.Head) error {
 		if err := sub.CheckPart(part); err != nil {
 			return err
 		}
-		if err := cmp.Or(c.owner.AdmitTakeover(ctx, sub), check(sub)); err != nil {
+		if err := cmp.Or(c.Owner.AdmitTakeover(ctx, sub), check(sub)); err != nil {
 			return err
 		}
 		head.Sessions[part] = subscription.NextSession(head.Sessions[part], sub.ID)
@@ -64,7 +64,7 @@ func (c *Catalog) TakeOverSink(ctx context.Context, name string, part uint32, ch
 // Renew gives reader's consumer the next session, which fences the acknowledgements that it has on their way.
 // A repeat changes nothing, whether its first try went unanswered or it arrives late.
 func (c *Catalog) Renew(ctx context.Context, reader *pullerv1.Reader) (*Subscription, error) {
-	return c.modify(ctx, reader.Name, func(sub *Subscription, head *catalogv1.Head) error {
+	return c.Modify(ctx, reader.Name, func(sub *Subscription, head *catalogv1.Head) error {
 		if sub.SessionOf(reader.Part, reader.Session) != reader.Session {
 			return nil
 		}

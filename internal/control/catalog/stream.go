@@ -18,7 +18,7 @@ import (
 // Resume returns how a stream of sub begins at a position of some edition, which must be of sub's division. If from is nil
 // it begins at the cached acknowledgement, so call Refresh first. ApplyRules must follow.
 func (c *Catalog) Resume(sub *Subscription, part uint32, from *position.Position, edition uint64) (Resumption, error) {
-	e := c.lookup(sub.Name)
+	e := c.Lookup(sub.Name)
 	if e.Subscription != nil && e.SameAcceptance(sub) {
 		return Standing{Subscription: sub, Progress: e.Progress}.Resume(part, from, edition)
 	} else if from == nil || from.Widened {
@@ -61,7 +61,7 @@ func (c *Catalog) Foresee(ctx context.Context, s Standing) Progress {
 func (c *Catalog) Sealer(ctx context.Context, sub *Subscription) (func(token []byte) ([]byte, error), error) {
 	key := sub.PositionKey()
 	if len(key) == 0 {
-		keyed, err := c.modify(ctx, sub.Name, func(_ *Subscription, head *catalogv1.Head) error {
+		keyed, err := c.Modify(ctx, sub.Name, func(_ *Subscription, head *catalogv1.Head) error {
 			subscription.GiveKey(head)
 			return nil
 		})
@@ -87,10 +87,10 @@ func (c *Catalog) Sealer(ctx context.Context, sub *Subscription) (func(token []b
 // KeepList stores a list that only goes further back than sub's, or migrates its lineage. It returns the present subscription.
 // If another was first, that list stays.
 func (c *Catalog) KeepList(ctx context.Context, sub *Subscription, list []byte) (*Subscription, error) {
-	if err := c.owner.RequireFormat(ctx); err != nil {
+	if err := c.Owner.RequireFormat(ctx); err != nil {
 		return nil, err
 	}
-	return c.modify(unconditional(ctx), sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+	return c.Modify(unconditional(ctx), sub.Name, func(current *Subscription, head *catalogv1.Head) error {
 		if !current.SameAcceptance(sub) {
 			return position.Changed()
 		}
@@ -103,7 +103,7 @@ func (c *Catalog) KeepList(ctx context.Context, sub *Subscription, list []byte) 
 
 // NoteStop records why sub's rules let a stream of one part go no further than ts.
 func (c *Catalog) NoteStop(ctx context.Context, sub *Subscription, part uint32, ts uint64, reason string) error {
-	_, err := c.modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
+	_, err := c.Modify(ctx, sub.Name, func(current *Subscription, head *catalogv1.Head) error {
 		// Each retry of each part stops again, and must not cost a write.
 		if acked := c.Progress(current); current.SameAcceptance(sub) && current.Stopped(acked) == "" {
 			ts := max(ts, acked[part].TS) // A stream may open, and stop, before what was acknowledged.

@@ -28,7 +28,7 @@ var bubbleSeeds = flag.Int("seeds", 3, "how many histories of faults to play on 
 
 func (p *process) serves(name string) bool {
 	sub := p.Cached(name)
-	return sub != nil && p.CheckLedger() == nil && p.owner.VerdictOf(sub) == ownership.Served
+	return sub != nil && p.Owner.CheckListed() == nil && p.Owner.VerdictOf(sub) == ownership.Served
 }
 
 func TestAPullerThatIsCutOffStopsBeforeAnotherClusterServesItsName(t *testing.T) {
@@ -190,7 +190,7 @@ func playFaults(b *bubble, seed uint64) {
 	for i := range pullers {
 		p := pullers[i].Load()
 		for name, r := range records {
-			e := p.lookup(name)
+			e := p.Lookup(name)
 			isHeld := slices.ContainsFunc(b.store.Held(), func(ts uint64) bool { return ts <= e.Progress[0].TS })
 			if err := r.promises()(e); err != nil || !isHeld || !p.serves(name) {
 				b.t.Errorf("puller %d serves %s: %t; its history is held: %t; %v", i, name, p.serves(name), isHeld, err)

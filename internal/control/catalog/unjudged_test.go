@@ -19,14 +19,14 @@ func TestARestoredSubscriptionIsNotCalledFailedBeforeItIsHeld(t *testing.T) {
 	upkeep := newUpkeep(restored.Catalog)
 	check(t, upkeep.updateFailures(w.ctx, safepoint))
 	sub := restored.Cached("orders")
-	if _, isHeld := restored.Withheld(sub); sub.Failure != "" && !isHeld {
+	if _, isHeld := restored.Owner.Withheld(sub); sub.Failure != "" && !isHeld {
 		t.Errorf("it is not held yet, and says: %s", sub.Failure)
 	}
 	w.fake.Advance(ownership.ListedFor)
 	restored.beat()
 	check(t, upkeep.updateFailures(w.ctx, safepoint))
 	sub = restored.Cached("orders")
-	if reason, isHeld := restored.Withheld(sub); !isHeld || sub.Failure == "" {
+	if reason, isHeld := restored.Owner.Withheld(sub); !isHeld || sub.Failure == "" {
 		t.Errorf("in the end it is withheld for %q, and has failed for %q", reason, sub.Failure)
 	}
 }

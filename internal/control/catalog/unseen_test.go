@@ -21,7 +21,7 @@ const tablesURI = "kafka://broker/{table}"
 
 // storeAsReleased gives "shop" a Kafka sink for copies, in a head as ef3b092d wrote it.
 func (w shopWorld) storeAsReleased(departure *catalogv1.Departure) *Subscription {
-	return must(w.modify(w.ctx, "shop", func(_ *Subscription, head *catalogv1.Head) error {
+	return must(w.Modify(w.ctx, "shop", func(_ *Subscription, head *catalogv1.Head) error {
 		head.Spec.Sink, head.UnseenRows, head.Departure = tablesURI, 0, departure
 		return nil
 	}))
@@ -68,7 +68,7 @@ func TestNoRequestPassesOverAnUnseenRow(t *testing.T) {
 			before := sub
 			sub = must(w.Refresh(w.ctx, "shop"))
 			history += fmt.Sprintf("%v; ", err)
-			e := w.lookup("shop")
+			e := w.Lookup("shop")
 			if heldAt == 0 {
 				if e.UnseenRows() != subscription.UnseenNone {
 					t.Fatalf("seed %d: it still asks after the scan: %s", seed, history)

@@ -86,13 +86,13 @@ func TestAnUpgradeHoldsWhatHasGoneOnElsewhereAndOneOfTwoOverlappingSinks(t *test
 func TestABackupOfTheLastReleaseIsNoticed(t *testing.T) {
 	t.Run("restored before the upgrade", func(t *testing.T) {
 		w := storeOf9638e84(t, etcdOf9638e84(t, true, "second/pd.json")).start(etcdOf9638e84(t, false, "backup.json"), Config{})
-		w.wantGoesOn("changed", w.owner.Meta().RestoredTs, true)
+		w.wantGoesOn("changed", w.Owner.Meta().RestoredTs, true)
 	})
 	t.Run("restored after it", func(t *testing.T) {
 		w := storeOf9638e84(t, catalogtest.Etcd(t)).start(etcdOf9638e84(t, true, "etcd.json"), Config{})
 		w = w.start(etcdOf9638e84(t, true, "backup.json"), Config{})
 		w.wantWithheld("changed", "restored from a backup")
-		w.wantGoesOn("orders", w.owner.Meta().RestoredTs, false)
+		w.wantGoesOn("orders", w.Owner.Meta().RestoredTs, false)
 	})
 }
 

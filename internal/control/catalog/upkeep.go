@@ -74,15 +74,15 @@ func (u *upkeep) round(ctx context.Context, chosen bool) error {
 	if err != nil {
 		return err
 	}
-	u.keeper.AssumedSafepoint = u.owner.AssumedSafepoint()
+	u.keeper.AssumedSafepoint = u.Owner.AssumedSafepoint()
 	holdErr := u.keeper.Lead(ctx, now, safepoint)
-	return errors.Join(holdErr, u.updateFailures(ctx, safepoint), u.sweep(ctx, now), u.owner.ForgetReleased(ctx, now, safepoint))
+	return errors.Join(holdErr, u.updateFailures(ctx, safepoint), u.sweep(ctx, now), u.Owner.ForgetReleased(ctx, now, safepoint))
 }
 
 func (u *upkeep) updateFailures(ctx context.Context, safepoint uint64) error {
 	stale := slices.DeleteFunc(u.snapshot(), func(e Standing) bool { return !hasStaleFailure(e, safepoint) })
 	// After a restore it may be about to be held, and the seek that a failure advises would be refused.
-	stale = slices.DeleteFunc(stale, func(e Standing) bool { return u.owner.AwaitsMend(e.Subscription) })
+	stale = slices.DeleteFunc(stale, func(e Standing) bool { return u.Owner.AwaitsMend(e.Subscription) })
 	return backend.ForEach(ctx, stale[:min(len(stale), roundCalls)], func(ctx context.Context, e Standing) error {
 		return fail.UnlessDeleted(u.updateFailure(ctx, e.Name))
 	})
@@ -157,8 +157,8 @@ func hasStaleFailure(e Standing, safepoint uint64) bool {
 	return !e.Lost && (e.Progress.Slowest().TS < safepoint) != (e.Failure != "")
 }
 
-// suspend stops sub, and fences its consumers. If sub is outdated, it only brings the cache up to date.
-func (c *Catalog) suspend(ctx context.Context, sub *Subscription, reason string) error {
+// Suspend stops sub, and fences its consumers. If sub is outdated, it only brings the cache up to date.
+func (c *Catalog) Suspend(ctx context.Context, sub *Subscription, reason string) error {
 	now, err := c.Now(ctx) // A backup does not know what was numbered after it.
 	if err != nil {
 		return err
@@ -171,7 +171,7 @@ func (c *Catalog) suspend(ctx context.Context, sub *Subscription, reason string)
 	if _, err = c.swapHead(unbudgeted(unconditional(ctx)), sub, head, nil); errors.Is(err, fail.ErrConflict) {
 		_, err = c.Refresh(ctx, sub.Name)
 		if err = fail.UnlessDeleted(err); err == nil && c.Cached(sub.Name) == sub {
-			err = c.owner.StopForRestore()
+			err = c.Owner.StopForRestore()
 		}
 	}
 	return err

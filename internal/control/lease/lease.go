@@ -101,7 +101,7 @@ func New(config Config) *Service {
 	config.term, config.grace = cmp.Or(config.term, Term), cmp.Or(config.grace, Grace)
 	config.returnTime = arrivalTime
 	s := &Service{config: config, registry: newRegistry(config.Etcd, config.Self, config.grace)}
-	if config.Catalog.FollowsAnother() {
+	if config.Catalog.Owner.FollowsAnother() {
 		s.registry.former = nil
 	}
 	s.mu.formerLeasesLapse = time.Now().Add(config.term)

@@ -95,7 +95,7 @@ func (s *Service) vacated(ctx context.Context, sub *catalog.Subscription, part u
 		if err != nil {
 			return nil, false
 		}
-		if _, listed := grantors[s.config.Self]; !listed && s.config.Catalog.FollowsAnother() {
+		if _, listed := grantors[s.config.Self]; !listed && s.config.Catalog.Owner.FollowsAnother() {
 			grantors[s.config.Self] = grantor{}
 		}
 	}

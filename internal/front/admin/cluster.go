@@ -39,7 +39,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, req *fairfeedv1.GetClust
 	group.Go(func() {
 		if safepoint, err := s.cfg.Store.Safepoint(asking); err == nil {
 			out.GcSafepoint = safepoint
-			out.OtherGcHolders, _ = s.cfg.Catalog.OtherHolders(asking, safepoint)
+			out.OtherGcHolders, _ = s.cfg.Catalog.Owner.OtherHolders(asking, safepoint)
 		}
 	})
 	group.Go(func() { nodes, _ = s.cfg.Store.Nodes(asking) })

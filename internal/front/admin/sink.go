@@ -289,7 +289,7 @@ func (s *Service) unplacedSink(ctx context.Context) string {
 }
 
 func (s *Service) mayRun(sub *catalog.Subscription) bool {
-	withheld, _ := s.cfg.Catalog.Withheld(sub)
+	withheld, _ := s.cfg.Catalog.Owner.Withheld(sub)
 	return !sub.Paused && sub.Failure == "" && withheld == ""
 }
 

@@ -204,7 +204,7 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 	}
 	var scanReason string
 	out.Scan, scanReason = s.scanStatus(o)
-	switch withheld, isHeld := s.cfg.Catalog.Withheld(sub); {
+	switch withheld, isHeld := s.cfg.Catalog.Owner.Withheld(sub); {
 	case isHeld:
 		out.State, out.StateReason = fairfeedv1.Subscription_HELD, withheld
 	case sub.Failure != "":

@@ -27,7 +27,7 @@ func (o *Owner) releaseAbandonedHolds(ctx context.Context) error {
 			holds = slices.Concat(holds, holdsOfRestores(o.meta))
 		}
 		if len(holds) > 0 {
-			if err := o.catalog.EndHolds(ctx, holds); err != nil {
+			if err := o.catalog.HandToKeeper(ctx, holds); err != nil {
 				return err
 			}
 		}
@@ -83,7 +83,7 @@ func (o *Owner) EndOldCluster(ctx context.Context, export *fairfeedv1.Export) er
 		for _, id := range append(slices.Clone(o.meta.FormerIds), export.CatalogId) {
 			holds = append(holds, reg.catalog(id).GetHolds()...)
 		}
-		return o.catalog.EndHolds(ctx, holds)
+		return o.catalog.HandToKeeper(ctx, holds)
 	})
 }
 

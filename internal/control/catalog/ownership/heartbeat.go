@@ -189,7 +189,7 @@ func (o *Owner) writeBeat(ctx context.Context, found sighting, next pulse) error
 			ops = append(ops, clientv3.OpTxn(backend.Conditions(r.unchanged()), []clientv3.Op{r.release(reg.now)}, nil))
 		}
 	}
-	if !peers.mayBeClone && found.beat < backend.Sortable(reg.now) && o.catalog.CheckRoom() == nil {
+	if !peers.mayBeClone && found.beat < backend.Sortable(reg.now) && o.catalog.CheckQuota() == nil {
 		// A catalog that is too full for this cannot change either.
 		if resp, err := o.etcd.Txn(ctx, backend.Conditions(backend.RevisionIs(backend.BeatKey, found.beatRevision)), clientv3.OpPut(backend.BeatKey, backend.Sortable(reg.now))); err != nil {
 			o.config.Logger.Warn("cannot write a heartbeat to etcd; a restore to this time would be harder to notice", "error", err)

@@ -36,13 +36,13 @@ type Catalog interface {
 	Refresh(ctx context.Context, name string) (*subscription.Subscription, error)
 	Confirm(ctx context.Context) error
 	Sync(ctx context.Context) error
-	// CheckRoom fails if etcd is too full for a write.
-	CheckRoom() error
+	// CheckQuota fails if etcd is too full for a write.
+	CheckQuota() error
 	// Suspend stops serving sub until somebody acts. Mend gives subscriptions from before a restore their new epochs.
 	Suspend(ctx context.Context, sub *subscription.Subscription, reason string) error
 	Mend(ctx context.Context, subs []*subscription.Subscription) error
-	// EndHolds has GC holds released once the cluster's own covers every subscription.
-	EndHolds(ctx context.Context, holds []uint64) error
+	// HandToKeeper has GC holds released once the cluster's own covers every subscription.
+	HandToKeeper(ctx context.Context, holds []uint64, ops ...clientv3.Op) error
 }
 
 // Config configures an Owner.
@@ -129,6 +129,9 @@ func (o *Owner) ID() uint64 { return o.meta.CatalogId }
 
 // Usable ends, with the reason, once etcd was restored, or has a format that this release cannot read.
 func (o *Owner) Usable() context.Context { return o.usable }
+
+// Err says why this process can no longer use the catalog, or returns nil.
+func (o *Owner) Err() error { return context.Cause(o.usable) }
 
 // FollowsAnother reports whether this process took the place of one that ran with another catalog.
 func (o *Owner) FollowsAnother() bool { return o.formerCatalog != 0 && o.formerCatalog != o.ID() }

@@ -36,11 +36,11 @@ func reservationsPrefix(sub *subscription.Subscription) string {
 // ReserveMarkers records that a part may use the numbers up to through.
 // release gives back those above used, unless there has been another reservation.
 func (s *State) ReserveMarkers(ctx context.Context, name string, part int, through uint64, check Guard) (release func(ctx context.Context, used uint64), _ error) {
-	if err := s.catalog.CheckRoom(); err != nil {
+	if err := s.catalog.CheckQuota(); err != nil {
 		return nil, err
 	}
 	return backend.Retry(ctx, func() (func(context.Context, uint64), error) {
-		e, err := s.catalog.Read(ctx, name, check)
+		e, err := s.catalog.ReadIf(ctx, name, check)
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +99,7 @@ func (s *State) addCeilings(ctx context.Context, e subscription.Standing, dues [
 // Dues returns what the destination of sub's sink must hold, by part number. It may list parts that a change has ended.
 // It asks etcd, since a former owner may have acknowledged just before the caller took over.
 func (s *State) Dues(ctx context.Context, sub *subscription.Subscription) ([]position.Due, error) {
-	e, err := s.catalog.Read(ctx, sub.Name, func(current *subscription.Subscription) error {
+	e, err := s.catalog.ReadIf(ctx, sub.Name, func(current *subscription.Subscription) error {
 		if !current.SameAcceptance(sub) {
 			return fail.Aborted("subscription %q has just changed", sub.Name)
 		}

@@ -22,12 +22,12 @@ import (
 type Catalog interface {
 	Now(ctx context.Context) (uint64, error)
 	Progress(sub *subscription.Subscription) subscription.Progress
-	// Read asks etcd, and fails if check does.
-	Read(ctx context.Context, name string, check Guard) (subscription.Standing, error)
+	// ReadIf asks etcd, and fails if check does.
+	ReadIf(ctx context.Context, name string, check Guard) (subscription.Standing, error)
 	// Modify stores what edit makes of a copy of the present head.
 	Modify(ctx context.Context, name string, edit func(*subscription.Subscription, *catalogv1.Head) error) (*subscription.Subscription, error)
-	// CheckRoom fails if etcd is too full for a write.
-	CheckRoom() error
+	// CheckQuota fails if etcd is too full for a write.
+	CheckQuota() error
 }
 
 // Guard fences a sink's process. It sees the present subscription, and if it fails, so does the call, and nothing changes.
@@ -97,7 +97,7 @@ func (s *State) NoteAllSeen(ctx context.Context, name string, check Guard) error
 // TakenUnscanned asks etcd for the keys that a part may be taking up with no scan, until it has acknowledged that.
 // No clear comes for them, so whatever rows its destination has of them stay.
 func (s *State) TakenUnscanned(ctx context.Context, name string, part int, check Guard) (keys.Set, error) {
-	e, err := s.catalog.Read(ctx, name, check)
+	e, err := s.catalog.ReadIf(ctx, name, check)
 	if err != nil || !e.SkippedRows() {
 		return nil, err
 	}
