@@ -31,10 +31,17 @@ func newListCommand() *cobra.Command {
 
 func newDescribeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe NAME", Aliases: []string{"info", "query"}, Short: "Show a subscription, and why its watermark is where it is"}
+	asYAML := cmd.Flags().Bool("yaml", false, "print its settings as a file for apply")
 	return remote(cmd, func(in *invocation, args []string) error {
+		if *asYAML && in.json {
+			return usagef("give either --yaml or --json")
+		}
 		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0]})
 		if err != nil {
 			return err
+		}
+		if *asYAML {
+			return writeYAML(cmd.OutOrStdout(), sub.GetSpec())
 		}
 		return in.show(sub, func(p page) {
 			p.settings(sub)

@@ -14,6 +14,8 @@ type draft struct {
 	snapshot snapshotKind
 	// sqlKeysOnly is part of the request, and is not stored.
 	sqlKeysOnly bool
+	// items has the values that a file gave.
+	items []fileItem
 }
 
 const sqlKeysHelp = "among the keys of TiDB's tables, want only those that SQL sees; keys that go beyond its present tables need this"

@@ -45,6 +45,12 @@ var fileFields = map[string]struct {
 	"scan_rate":       {flag: "scan-rate"},
 }
 
+// fileItem is one value of a field.
+type fileItem struct {
+	field, text string
+	line        int
+}
+
 // load takes from a YAML file the settings that the flags left out.
 func (d *draft) load(cmd *cobra.Command, path string) error {
 	text, err := readText(cmd, path)
@@ -156,7 +162,7 @@ func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
 		if item.Decode(&text) != nil || item.ShortTag() == "!!null" {
 			return fmt.Errorf("line %d: %s: expected one value, such as order/, a..m or 10m", item.Line, name.Value)
 		}
-		if field.flag == "" {
+		if d.items = append(d.items, fileItem{name.Value, text, item.Line}); field.flag == "" {
 			d.spec.Name = text
 			continue
 		}

@@ -79,6 +79,9 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 		}
 		return "a later time, since the store keeps only so much history"
 	case codes.Aborted:
+		if cmd.Name() == "apply" {
+			return "the same command again"
+		}
 		return "the same command with --take-over, if no other consumer should be reading"
 	case codes.ResourceExhausted:
 		return "a smaller request, or `fairfeed cluster status` to see the load"

@@ -244,7 +244,7 @@ type adminSinks struct{ *sink.Host }
 
 func (a adminSinks) Check(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (*peerv1.CheckSinkResponse, error) {
 	source := destination.Source{Name: spec.Name, ID: id, Tables: len(spec.Tables) > 0, KeysOnly: spec.KeysOnly}
-	return a.Host.Check(ctx, sink.Sink{Source: source, URI: spec.Sink, Parts: max(int(spec.Parts), 1)})
+	return a.Host.Check(ctx, sink.Sink{Source: source, URI: spec.Sink, Parts: max(int(spec.Parts), 1)}, catalog.IsDryRun(ctx))
 }
 
 func (a adminSinks) Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus {

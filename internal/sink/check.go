@@ -33,8 +33,8 @@ func (h *Host) Validate(uri string) error {
 }
 
 // Check says what would keep a sink from running, or else what is at its destination. It asks every
-// runner, since a part may move to any, and each has its own secrets, directory and network.
-func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse, error) {
+// runner, since a part may move to any, and each has its own secrets, directory and network. A passive check creates nothing.
+func (h *Host) Check(ctx context.Context, sink Sink, passive bool) (*peerv1.CheckSinkResponse, error) {
 	if err := h.Validate(sink.URI); err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse,
 	var asking sync.WaitGroup
 	for i, runner := range runners {
 		asking.Go(func() {
-			replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), checkRequest(sink))
+			replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), checkRequest(sink, passive))
 		})
 	}
 	asking.Wait()
@@ -70,15 +70,13 @@ func (h *Host) Check(ctx context.Context, sink Sink) (*peerv1.CheckSinkResponse,
 	return agree(runners, replies)
 }
 
-func checkRequest(sink Sink) *peerv1.CheckSinkRequest {
-	return &peerv1.CheckSinkRequest{Uri: sink.URI, Subscription: sink.Name, SubscriptionId: sink.ID, Tables: sink.Tables, KeysOnly: sink.KeysOnly}
+func checkRequest(sink Sink, passive bool) *peerv1.CheckSinkRequest {
+	return &peerv1.CheckSinkRequest{Uri: sink.URI, Subscription: sink.Name, SubscriptionId: sink.ID, Tables: sink.Tables, KeysOnly: sink.KeysOnly, Passive: passive}
 }
 
 // checkHere says what would keep this process from running a sink.
 func (h *Host) checkHere(ctx context.Context, sink Sink) error {
-	passive := checker{env: h.Environment, host: h}
-	passive.env.Passive = true
-	reply, err := passive.CheckSink(ctx, checkRequest(sink))
+	reply, err := checker{env: h.Environment, host: h}.CheckSink(ctx, checkRequest(sink, true))
 	if reply.GetProblem() != "" {
 		return errors.New(reply.Problem)
 	}
@@ -133,6 +131,7 @@ func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest
 	ctx, cancel := context.WithTimeoutCause(ctx, checkTimeout, fmt.Errorf("no answer within %s", checkTimeout))
 	defer cancel()
 	var found destination.Finding
+	c.env.Passive = request.GetPassive()
 	target, err := Parse(request.GetUri())
 	if err == nil && !finishes(ctx, checkPatience, func() {
 		err = contain.Run(func() (err error) {

@@ -101,6 +101,23 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			const change = `curl -s $FAIRFEED_SERVER/v1/subscriptions/$n/change -d `
 			n.expect(change+`'{"columns": {}, "preview": true}'; `+change+`'{"columns": {}, "confirmed": "0"}'; consume`, "the columns address", "since the preview")
 		},
+		"applied": func(n narrowed) {
+			const apply = `apply() { printf "name: $n\n$1\n" >$n.yaml; fairfeed apply -f $n.yaml "${@:2}"; }; `
+			n.commit(`CREATE TABLE notes (id INT PRIMARY KEY, note TEXT); INSERT INTO notes VALUES (1, 'noted');
+				CREATE TABLE cards (id INT PRIMARY KEY, pan TEXT); INSERT INTO cards VALUES (1, 'masked')`)
+			const first = `"tables: [$n.*, '!$n.cards']\ncolumns: ['$n.users: id']"`
+			n.expect(apply+`apply `+first+` --force; consume; test -z "$(grep masked $n.out)"; apply `+first, "Loaded:     applied.notes", "noted", "1 unchanged")
+			n.expect(apply+`! apply "tables: [$n.*]\n\ncolumns: ['$n.users: id, nmae']" --force`, "applied.yaml: line 4", "nmae")
+			// A table that waits is not admitted by an edit that does not name it.
+			n.commit("CREATE TABLE later SELECT id, ssn FROM users")
+			const second = `"tables: [$n.*, '!$n.cards', '!$n.note*']\ncolumns: ['$n.users: id, tenant']"`
+			n.expect(apply+`consume; ! apply `+second+` </dev/null; echo y | apply `+second+`; consume; apply `+second,
+				"applied.users: the columns tenant", "Reloaded:   applied.users", "Deleted:    applied.notes", "not confirmed", `{"id":2,"tenant":2}`, "1 unchanged")
+			const third = `"tables: [$n.*]\ncolumns: ['$n.users: id, tenant']"`
+			n.expect(apply+`apply `+third+` --force; consume | sort -k4; sub describe; sub describe --yaml | fairfeed apply -f -`,
+				"Newly sent: applied.cards", "masked", "noted", "applied.later", "1 unchanged")
+			n.expect(apply+`apply "tables: [$n.notes]" --force; consume; sub describe --yaml`, "Deleted:    applied.cards", "tables:\n  - 'applied.notes'\nsnapshot")
+		},
 		"earlier": func(n narrowed) {
 			n.commit("CREATE TABLE shadow LIKE users; INSERT INTO shadow SELECT * FROM users; CREATE TABLE twin LIKE users; INSERT INTO twin VALUES (3, 1, 'cy', 'public')")
 			n.expect(`! create --columns "$n.users: id"`, `"shadow": it has every column of earlier.users`)

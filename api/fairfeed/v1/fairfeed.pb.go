@@ -653,7 +653,7 @@ func (x Edit_Brings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Brings.Descriptor instead.
 func (Edit_Brings) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Change_Op int32
@@ -706,7 +706,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type Row_Op int32
@@ -762,7 +762,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -815,7 +815,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type Column_Type int32
@@ -949,7 +949,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type Partitioning_Method int32
@@ -1004,7 +1004,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type LossForecast_Verdict int32
@@ -1054,7 +1054,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -1598,7 +1598,9 @@ type Subscription struct {
 	// How many tables it follows now. Unset if it follows keys, or the puller has yet to read the definitions.
 	TableCount *uint32 `protobuf:"varint,50,opt,name=table_count,json=tableCount,proto3,oneof" json:"table_count,omitempty"`
 	// Set only in the reply to a create, a change or a seek of tables.
-	ListChange    *ListChange `protobuf:"bytes,150,opt,name=list_change,json=listChange,proto3" json:"list_change,omitempty"`
+	ListChange *ListChange `protobuf:"bytes,150,opt,name=list_change,json=listChange,proto3" json:"list_change,omitempty"`
+	// Set only in the reply to a preview of a create or a change.
+	Effects       *Effects `protobuf:"bytes,151,opt,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1818,6 +1820,13 @@ func (x *Subscription) GetTableCount() uint32 {
 func (x *Subscription) GetListChange() *ListChange {
 	if x != nil {
 		return x.ListChange
+	}
+	return nil
+}
+
+func (x *Subscription) GetEffects() *Effects {
+	if x != nil {
+		return x.Effects
 	}
 	return nil
 }
@@ -2967,7 +2976,9 @@ type CreateSubscriptionRequest struct {
 	Claim bool `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"`
 	// Where the store has TiDB, a stream leaves out the keys that are spelt like rows of no table. Raw keys
 	// that have room for such keys are refused, unless this says that only those which SQL sees are wanted.
-	SqlKeysOnly   bool `protobuf:"varint,10,opt,name=sql_keys_only,json=sqlKeysOnly,proto3" json:"sql_keys_only,omitempty"`
+	SqlKeysOnly bool `protobuf:"varint,10,opt,name=sql_keys_only,json=sqlKeysOnly,proto3" json:"sql_keys_only,omitempty"`
+	// Checks the request and replies with its effects, and creates nothing. A sink's destination is only connected to.
+	Preview       bool `protobuf:"varint,11,opt,name=preview,proto3" json:"preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3019,6 +3030,13 @@ func (x *CreateSubscriptionRequest) GetClaim() bool {
 func (x *CreateSubscriptionRequest) GetSqlKeysOnly() bool {
 	if x != nil {
 		return x.SqlKeysOnly
+	}
+	return false
+}
+
+func (x *CreateSubscriptionRequest) GetPreview() bool {
+	if x != nil {
+		return x.Preview
 	}
 	return false
 }
@@ -3185,8 +3203,10 @@ type UpdateSubscriptionRequest struct {
 	// As in a seek.
 	IfEpoch *uint64 `protobuf:"varint,7,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	// Like if_epoch, for the revision of the settings, which every update that changes one moves.
-	IfRevision    *uint64                    `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
-	Priority      *SubscriptionSpec_Priority `protobuf:"varint,9,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority,oneof" json:"priority,omitempty"`
+	IfRevision *uint64                    `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	Priority   *SubscriptionSpec_Priority `protobuf:"varint,9,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority,oneof" json:"priority,omitempty"`
+	// As in a create. The reply has no effects, since only a write tells whether a destination is another.
+	Preview       bool `protobuf:"varint,40,opt,name=preview,proto3" json:"preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3298,6 +3318,13 @@ func (x *UpdateSubscriptionRequest) GetPriority() SubscriptionSpec_Priority {
 	return SubscriptionSpec_NORMAL
 }
 
+func (x *UpdateSubscriptionRequest) GetPreview() bool {
+	if x != nil {
+		return x.Preview
+	}
+	return false
+}
+
 type ChangeSubscriptionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3320,7 +3347,9 @@ type ChangeSubscriptionRequest struct {
 	NewTables *Rules                   `protobuf:"bytes,24,opt,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
 	Swaps     SubscriptionSpec_Swaps   `protobuf:"varint,25,opt,name=swaps,proto3,enum=fairfeed.v1.SubscriptionSpec_Swaps" json:"swaps,omitempty"`
 	Renames   SubscriptionSpec_Renames `protobuf:"varint,26,opt,name=renames,proto3,enum=fairfeed.v1.SubscriptionSpec_Renames" json:"renames,omitempty"`
-	// Changes nothing, and replies with the list_change that this change of rules would make.
+	// Replaces the spec's rules for tables, in place of add_tables. Only those that differ count as naming a table.
+	Tables *Rules `protobuf:"bytes,29,opt,name=tables,proto3" json:"tables,omitempty"`
+	// Changes nothing, and replies with the list_change and the effects that this change would have.
 	Preview bool `protobuf:"varint,27,opt,name=preview,proto3" json:"preview,omitempty"`
 	// If set, the change fails with ABORTED unless its list_change has this digest, as that of a preview had.
 	Confirmed string `protobuf:"bytes,28,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
@@ -3446,6 +3475,13 @@ func (x *ChangeSubscriptionRequest) GetRenames() SubscriptionSpec_Renames {
 	return SubscriptionSpec_RENAMES_UNSPECIFIED
 }
 
+func (x *ChangeSubscriptionRequest) GetTables() *Rules {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 func (x *ChangeSubscriptionRequest) GetPreview() bool {
 	if x != nil {
 		return x.Preview
@@ -3495,6 +3531,68 @@ func (x *ChangeSubscriptionRequest) GetSqlKeysOnly() bool {
 	return false
 }
 
+// What a request would do to the rows of a subscription's copy.
+type Effects struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Existing rows are sent of what is loaded. What is reloaded is cleared first.
+	Loaded        *Effects_Scope `protobuf:"bytes,1,opt,name=loaded,proto3" json:"loaded,omitempty"`
+	Reloaded      *Effects_Scope `protobuf:"bytes,2,opt,name=reloaded,proto3" json:"reloaded,omitempty"`
+	Deleted       *Effects_Scope `protobuf:"bytes,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effects) Reset() {
+	*x = Effects{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effects) ProtoMessage() {}
+
+func (x *Effects) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effects.ProtoReflect.Descriptor instead.
+func (*Effects) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Effects) GetLoaded() *Effects_Scope {
+	if x != nil {
+		return x.Loaded
+	}
+	return nil
+}
+
+func (x *Effects) GetReloaded() *Effects_Scope {
+	if x != nil {
+		return x.Reloaded
+	}
+	return nil
+}
+
+func (x *Effects) GetDeleted() *Effects_Scope {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
 type Rules struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rules         []string               `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
@@ -3504,7 +3602,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3614,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3627,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rules) GetRules() []string {
@@ -3561,7 +3659,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3671,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3684,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -3649,7 +3747,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3759,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3772,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -3699,7 +3797,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3809,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3822,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -3738,7 +3836,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3848,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3861,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -3798,7 +3896,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3810,7 +3908,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3921,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -3978,7 +4076,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4088,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4101,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -4308,7 +4406,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4418,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4431,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -4376,7 +4474,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4486,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4499,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -4465,7 +4563,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4575,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4588,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -4570,7 +4668,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4582,7 +4680,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4595,7 +4693,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -4733,7 +4831,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4843,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4856,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -4809,7 +4907,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4821,7 +4919,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4834,7 +4932,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -4924,7 +5022,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4936,7 +5034,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4949,7 +5047,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -5060,7 +5158,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5170,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5183,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -5330,7 +5428,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5440,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5453,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -5437,7 +5535,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5547,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5560,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -5489,7 +5587,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5501,7 +5599,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5612,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Change) GetKey() []byte {
@@ -5568,7 +5666,7 @@ type Transactions struct {
 
 func (x *Transactions) Reset() {
 	*x = Transactions{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5580,7 +5678,7 @@ func (x *Transactions) String() string {
 func (*Transactions) ProtoMessage() {}
 
 func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5593,7 +5691,7 @@ func (x *Transactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
 func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Transactions) GetTransactions() []*Transaction {
@@ -5618,7 +5716,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5728,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5741,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Transaction) GetChanges() []*Change {
@@ -5697,7 +5795,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5709,7 +5807,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5722,7 +5820,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -5755,7 +5853,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5767,7 +5865,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5780,7 +5878,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -5801,7 +5899,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5813,7 +5911,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5826,7 +5924,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -5853,7 +5951,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5865,7 +5963,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5878,7 +5976,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -5897,7 +5995,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +6007,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6020,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -5954,7 +6052,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5966,7 +6064,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5979,7 +6077,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -6056,7 +6154,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6068,7 +6166,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6081,7 +6179,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -6200,7 +6298,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6212,7 +6310,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6225,7 +6323,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -6257,7 +6355,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6269,7 +6367,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6282,7 +6380,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -6329,7 +6427,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6341,7 +6439,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6354,7 +6452,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -6437,7 +6535,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6449,7 +6547,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6462,7 +6560,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Table) GetId() int64 {
@@ -6580,7 +6678,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6592,7 +6690,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6605,7 +6703,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Column) GetId() int64 {
@@ -6769,7 +6867,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6781,7 +6879,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6794,7 +6892,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Index) GetName() string {
@@ -6845,7 +6943,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6857,7 +6955,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6870,7 +6968,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -6911,7 +7009,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6923,7 +7021,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6936,7 +7034,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AckRequest) GetName() string {
@@ -6961,7 +7059,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6973,7 +7071,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6986,7 +7084,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 type GetClusterStatusRequest struct {
@@ -7000,7 +7098,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7012,7 +7110,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7025,7 +7123,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -7045,7 +7143,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7057,7 +7155,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7070,7 +7168,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -7107,7 +7205,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7119,7 +7217,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7132,7 +7230,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -7246,7 +7344,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7258,7 +7356,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7271,7 +7369,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -7329,7 +7427,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7341,7 +7439,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7354,7 +7452,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -7497,7 +7595,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7509,7 +7607,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7522,7 +7620,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -7557,7 +7655,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7569,7 +7667,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7582,7 +7680,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -7614,7 +7712,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7626,7 +7724,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7639,7 +7737,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -7696,7 +7794,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7708,7 +7806,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7721,7 +7819,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -7752,6 +7850,67 @@ func (x *QueueStatus) GetOldestWaitSeconds() float64 {
 	return 0
 }
 
+type Effects_Scope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 1,000 ranges, or for a subscription to tables, names.
+	Ranges        []*KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Tables        []string    `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	Count         uint64      `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effects_Scope) Reset() {
+	*x = Effects_Scope{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effects_Scope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effects_Scope) ProtoMessage() {}
+
+func (x *Effects_Scope) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effects_Scope.ProtoReflect.Descriptor instead.
+func (*Effects_Scope) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25, 0}
+}
+
+func (x *Effects_Scope) GetRanges() []*KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Effects_Scope) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Effects_Scope) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Each part's last acknowledgement. It is empty if the part made none under this division.
 type FormerDivision_Acknowledged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7764,7 +7923,7 @@ type FormerDivision_Acknowledged struct {
 
 func (x *FormerDivision_Acknowledged) Reset() {
 	*x = FormerDivision_Acknowledged{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7776,7 +7935,7 @@ func (x *FormerDivision_Acknowledged) String() string {
 func (*FormerDivision_Acknowledged) ProtoMessage() {}
 
 func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7789,7 +7948,7 @@ func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision_Acknowledged.ProtoReflect.Descriptor instead.
 func (*FormerDivision_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *FormerDivision_Acknowledged) GetTs() uint64 {
@@ -7826,7 +7985,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7838,7 +7997,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7851,7 +8010,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -7887,7 +8046,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7899,7 +8058,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7912,7 +8071,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -7960,7 +8119,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7972,7 +8131,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7985,7 +8144,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -8117,7 +8276,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0fnew_tables_wait\x18\x03 \x01(\bR\rnewTablesWait\x12!\n" +
 	"\fhistory_lost\x18\x04 \x01(\bR\vhistoryLost\x12#\n" +
 	"\rnewly_waiting\x18\x05 \x03(\tR\fnewlyWaiting\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\tR\x06digest\"\x9f\n" +
+	"\x06digest\x18\x06 \x01(\tR\x06digest\"\xd0\n" +
 	"\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
@@ -8158,7 +8317,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vtable_count\x182 \x01(\rH\x00R\n" +
 	"tableCount\x88\x01\x01\x129\n" +
 	"\vlist_change\x18\x96\x01 \x01(\v2\x17.fairfeed.v1.ListChangeR\n" +
-	"listChange\"h\n" +
+	"listChange\x12/\n" +
+	"\aeffects\x18\x97\x01 \x01(\v2\x14.fairfeed.v1.EffectsR\aeffects\"h\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -8300,19 +8460,20 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05EXTRA\x10\x02\x12\v\n" +
 	"\aCHANGED\x10\x03\"1\n" +
 	"\x19ClaimSubscriptionsRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x88\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xa2\x01\n" +
 	"\x19CreateSubscriptionRequest\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\bR\x05claim\x12\"\n" +
 	"\rsql_keys_only\x18\n" +
-	" \x01(\bR\vsqlKeysOnly\"\x1a\n" +
+	" \x01(\bR\vsqlKeysOnly\x12\x18\n" +
+	"\apreview\x18\v \x01(\bR\apreview\"\x1a\n" +
 	"\x18ListSubscriptionsRequest\"\\\n" +
 	"\x19ListSubscriptionsResponse\x12?\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"n\n" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
-	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\x93\x04\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xad\x04\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
@@ -8325,13 +8486,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bif_epoch\x18\a \x01(\x04H\x03R\aifEpoch\x88\x01\x01\x12$\n" +
 	"\vif_revision\x18\b \x01(\x04H\x04R\n" +
 	"ifRevision\x88\x01\x01\x12G\n" +
-	"\bpriority\x18\t \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityH\x05R\bpriority\x88\x01\x01B\t\n" +
+	"\bpriority\x18\t \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityH\x05R\bpriority\x88\x01\x01\x12\x18\n" +
+	"\apreview\x18( \x01(\bR\apreviewB\t\n" +
 	"\a_pausedB\x17\n" +
 	"\x15_scan_rows_per_secondB\a\n" +
 	"\x05_sinkB\v\n" +
 	"\t_if_epochB\x0e\n" +
 	"\f_if_revisionB\v\n" +
-	"\t_priority\"\xd3\x05\n" +
+	"\t_priority\"\xff\x05\n" +
 	"\x19ChangeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03add\x18\x02 \x01(\v2\x11.fairfeed.v1.KeysR\x03add\x12)\n" +
@@ -8345,7 +8507,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"new_tables\x18\x18 \x01(\v2\x12.fairfeed.v1.RulesR\tnewTables\x129\n" +
 	"\x05swaps\x18\x19 \x01(\x0e2#.fairfeed.v1.SubscriptionSpec.SwapsR\x05swaps\x12?\n" +
-	"\arenames\x18\x1a \x01(\x0e2%.fairfeed.v1.SubscriptionSpec.RenamesR\arenames\x12\x18\n" +
+	"\arenames\x18\x1a \x01(\x0e2%.fairfeed.v1.SubscriptionSpec.RenamesR\arenames\x12*\n" +
+	"\x06tables\x18\x1d \x01(\v2\x12.fairfeed.v1.RulesR\x06tables\x12\x18\n" +
 	"\apreview\x18\x1b \x01(\bR\apreview\x12\x1c\n" +
 	"\tconfirmed\x18\x1c \x01(\tR\tconfirmed\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12!\n" +
@@ -8353,7 +8516,15 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12\"\n" +
 	"\rsql_keys_only\x18( \x01(\bR\vsqlKeysOnlyB\v\n" +
-	"\t_if_epoch\"\x1d\n" +
+	"\t_if_epoch\"\x91\x02\n" +
+	"\aEffects\x122\n" +
+	"\x06loaded\x18\x01 \x01(\v2\x1a.fairfeed.v1.Effects.ScopeR\x06loaded\x126\n" +
+	"\breloaded\x18\x02 \x01(\v2\x1a.fairfeed.v1.Effects.ScopeR\breloaded\x124\n" +
+	"\adeleted\x18\x03 \x01(\v2\x1a.fairfeed.v1.Effects.ScopeR\adeleted\x1ad\n" +
+	"\x05Scope\x12-\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\x1d\n" +
 	"\x05Rules\x12\x14\n" +
 	"\x05rules\x18\x01 \x03(\tR\x05rules\"\xd8\x01\n" +
 	"\x17SeekSubscriptionRequest\x12\x12\n" +
@@ -8890,7 +9061,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
 	(SubscriptionSpec_Start)(0),         // 1: fairfeed.v1.SubscriptionSpec.Start
@@ -8934,56 +9105,58 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*DescribeSubscriptionRequest)(nil), // 39: fairfeed.v1.DescribeSubscriptionRequest
 	(*UpdateSubscriptionRequest)(nil),   // 40: fairfeed.v1.UpdateSubscriptionRequest
 	(*ChangeSubscriptionRequest)(nil),   // 41: fairfeed.v1.ChangeSubscriptionRequest
-	(*Rules)(nil),                       // 42: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 43: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 44: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 45: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 46: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 47: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 48: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 49: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 50: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 51: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 52: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 53: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 54: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 55: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 56: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 57: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 58: fairfeed.v1.Changes
-	(*Change)(nil),                      // 59: fairfeed.v1.Change
-	(*Transactions)(nil),                // 60: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 61: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 62: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 63: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 64: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 65: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 66: fairfeed.v1.Rows
-	(*Row)(nil),                         // 67: fairfeed.v1.Row
-	(*Value)(nil),                       // 68: fairfeed.v1.Value
-	(*Tables)(nil),                      // 69: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 70: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 71: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 72: fairfeed.v1.Table
-	(*Column)(nil),                      // 73: fairfeed.v1.Column
-	(*Index)(nil),                       // 74: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 75: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 76: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 77: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 78: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 79: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 80: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 81: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 82: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 83: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 84: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 85: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 86: fairfeed.v1.QueueStatus
-	(*FormerDivision_Acknowledged)(nil), // 87: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 88: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 89: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 90: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 91: google.protobuf.Timestamp
+	(*Effects)(nil),                     // 42: fairfeed.v1.Effects
+	(*Rules)(nil),                       // 43: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 44: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 45: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 46: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 47: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 48: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 49: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 50: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 51: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 52: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 53: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 54: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 55: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 56: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 57: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 58: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 59: fairfeed.v1.Changes
+	(*Change)(nil),                      // 60: fairfeed.v1.Change
+	(*Transactions)(nil),                // 61: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 62: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 63: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 64: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 65: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 66: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 67: fairfeed.v1.Rows
+	(*Row)(nil),                         // 68: fairfeed.v1.Row
+	(*Value)(nil),                       // 69: fairfeed.v1.Value
+	(*Tables)(nil),                      // 70: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 71: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 72: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 73: fairfeed.v1.Table
+	(*Column)(nil),                      // 74: fairfeed.v1.Column
+	(*Index)(nil),                       // 75: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 76: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 77: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 78: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 79: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 80: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 81: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 82: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 83: fairfeed.v1.PullerStatus
+	(*Headroom)(nil),                    // 84: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 85: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 86: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 87: fairfeed.v1.QueueStatus
+	(*Effects_Scope)(nil),               // 88: fairfeed.v1.Effects.Scope
+	(*FormerDivision_Acknowledged)(nil), // 89: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 90: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 91: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 92: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 93: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	17,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -8996,154 +9169,160 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	4,   // 7: fairfeed.v1.SubscriptionSpec.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 8: fairfeed.v1.SubscriptionSpec.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
 	20,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	91,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	93,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	6,   // 11: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	24,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	27,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	29,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
 	31,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	91,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	93,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	26,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	23,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
 	30,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
 	21,  // 20: fairfeed.v1.Subscription.list_change:type_name -> fairfeed.v1.ListChange
-	17,  // 21: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 22: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	25,  // 23: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	7,   // 24: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	91,  // 25: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	28,  // 26: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	8,   // 27: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	17,  // 28: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	17,  // 29: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	34,  // 30: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	34,  // 31: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	17,  // 32: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
-	23,  // 33: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
-	9,   // 34: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	20,  // 35: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	22,  // 36: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	3,   // 37: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	2,   // 38: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	18,  // 39: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	18,  // 40: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	18,  // 41: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	42,  // 42: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	42,  // 43: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	42,  // 44: fairfeed.v1.ChangeSubscriptionRequest.new_tables:type_name -> fairfeed.v1.Rules
-	4,   // 45: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
-	5,   // 46: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
-	48,  // 47: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	20,  // 48: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	91,  // 49: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	54,  // 50: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	52,  // 51: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	51,  // 52: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	26,  // 53: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	51,  // 54: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	17,  // 55: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	17,  // 56: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	2,   // 57: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	17,  // 58: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
-	0,   // 59: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	49,  // 60: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	50,  // 61: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	10,  // 62: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	17,  // 63: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	17,  // 64: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	17,  // 65: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	17,  // 66: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	17,  // 67: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	53,  // 68: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	18,  // 69: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	87,  // 70: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	17,  // 71: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 72: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	57,  // 73: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	58,  // 74: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	62,  // 75: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	63,  // 76: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	64,  // 77: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	65,  // 78: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	19,  // 79: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	19,  // 80: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	19,  // 81: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	66,  // 82: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	69,  // 83: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	70,  // 84: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	60,  // 85: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	19,  // 86: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	59,  // 87: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	11,  // 88: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	61,  // 89: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	59,  // 90: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	67,  // 91: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	17,  // 92: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	67,  // 93: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	12,  // 94: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	68,  // 95: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	68,  // 96: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	72,  // 97: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	71,  // 98: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	72,  // 99: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	72,  // 100: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	73,  // 101: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	73,  // 102: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	74,  // 103: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	13,  // 104: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	75,  // 105: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	14,  // 106: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	68,  // 107: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	88,  // 108: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	15,  // 109: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	89,  // 110: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	82,  // 111: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	84,  // 112: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	85,  // 113: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	86,  // 114: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	81,  // 115: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	16,  // 116: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	29,  // 117: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	83,  // 118: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	30,  // 119: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	29,  // 120: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	90,  // 121: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	17,  // 122: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	36,  // 123: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	37,  // 124: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	39,  // 125: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	40,  // 126: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	41,  // 127: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	43,  // 128: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	32,  // 129: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	44,  // 130: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	46,  // 131: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	47,  // 132: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	35,  // 133: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	55,  // 134: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	76,  // 135: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	78,  // 136: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	79,  // 137: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	22,  // 138: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	38,  // 139: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	22,  // 140: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 141: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 142: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 143: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 144: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	45,  // 145: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	47,  // 146: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	38,  // 147: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	38,  // 148: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	56,  // 149: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	77,  // 150: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	80,  // 151: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	80,  // 152: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	138, // [138:153] is the sub-list for method output_type
-	123, // [123:138] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	42,  // 21: fairfeed.v1.Subscription.effects:type_name -> fairfeed.v1.Effects
+	17,  // 22: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 23: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	25,  // 24: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	7,   // 25: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	93,  // 26: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	28,  // 27: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	8,   // 28: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	17,  // 29: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	17,  // 30: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	34,  // 31: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	34,  // 32: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	17,  // 33: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
+	23,  // 34: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
+	9,   // 35: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	20,  // 36: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	22,  // 37: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	3,   // 38: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	2,   // 39: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	18,  // 40: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	18,  // 41: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	18,  // 42: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	43,  // 43: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	43,  // 44: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	43,  // 45: fairfeed.v1.ChangeSubscriptionRequest.new_tables:type_name -> fairfeed.v1.Rules
+	4,   // 46: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
+	5,   // 47: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
+	43,  // 48: fairfeed.v1.ChangeSubscriptionRequest.tables:type_name -> fairfeed.v1.Rules
+	88,  // 49: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
+	88,  // 50: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
+	88,  // 51: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
+	49,  // 52: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	20,  // 53: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	93,  // 54: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	55,  // 55: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	53,  // 56: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	52,  // 57: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	26,  // 58: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	52,  // 59: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	17,  // 60: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	17,  // 61: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	2,   // 62: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	17,  // 63: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	0,   // 64: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	50,  // 65: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	51,  // 66: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	10,  // 67: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	17,  // 68: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	17,  // 69: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	17,  // 70: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	17,  // 71: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	17,  // 72: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	54,  // 73: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	18,  // 74: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	89,  // 75: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	17,  // 76: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	17,  // 77: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	58,  // 78: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	59,  // 79: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	63,  // 80: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	64,  // 81: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	65,  // 82: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	66,  // 83: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	19,  // 84: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	19,  // 85: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	19,  // 86: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	67,  // 87: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	70,  // 88: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	71,  // 89: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	61,  // 90: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	19,  // 91: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	60,  // 92: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	11,  // 93: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	62,  // 94: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	60,  // 95: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	68,  // 96: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	17,  // 97: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	68,  // 98: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	12,  // 99: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	69,  // 100: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	69,  // 101: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	73,  // 102: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	72,  // 103: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	73,  // 104: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	73,  // 105: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	74,  // 106: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	74,  // 107: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	75,  // 108: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	13,  // 109: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	76,  // 110: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	14,  // 111: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	69,  // 112: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	90,  // 113: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	15,  // 114: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	91,  // 115: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	83,  // 116: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	85,  // 117: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	86,  // 118: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	87,  // 119: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	82,  // 120: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	16,  // 121: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	29,  // 122: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	84,  // 123: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	30,  // 124: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	29,  // 125: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	92,  // 126: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	17,  // 127: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	17,  // 128: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
+	36,  // 129: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	37,  // 130: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	39,  // 131: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	40,  // 132: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	41,  // 133: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	44,  // 134: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	32,  // 135: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	45,  // 136: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	47,  // 137: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	48,  // 138: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	35,  // 139: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	56,  // 140: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	77,  // 141: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	79,  // 142: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	80,  // 143: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	22,  // 144: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	38,  // 145: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	22,  // 146: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 147: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 148: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 149: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 150: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	46,  // 151: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	48,  // 152: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	38,  // 153: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	38,  // 154: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	57,  // 155: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	78,  // 156: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	81,  // 157: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	81,  // 158: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	144, // [144:159] is the sub-list for method output_type
+	129, // [129:144] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -9154,13 +9333,13 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	file_fairfeed_v1_fairfeed_proto_msgTypes[5].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[26].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[38].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[39].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[32].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[39].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[40].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -9175,7 +9354,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_SchemaChange)(nil),
 		(*SubscribeResponse_Transactions)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[51].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[52].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -9183,15 +9362,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[56].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[62].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[57].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      17,
-			NumMessages:   74,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

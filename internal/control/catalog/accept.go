@@ -55,6 +55,13 @@ func (c *Catalog) execute(ctx context.Context, a *acceptance) (*Subscription, er
 	if err := c.plan(ctx, a); err != nil || a.draft == nil {
 		return nil, err
 	}
+	if IsDryRun(ctx) {
+		safepoint, err := c.pd.Safepoint(ctx)
+		if ts := a.draft.OldestTS(); err == nil && ts < safepoint {
+			err = status.Error(codes.OutOfRange, fail.HistoryGone(ts, safepoint))
+		}
+		return subscription.New(a.draft.Name, a.draft.Head, a.draft.Shape, 0), err
+	}
 	if err := c.stage(ctx, a); err != nil {
 		return nil, err
 	}

@@ -12,7 +12,20 @@ import (
 type conditionKey struct{}
 
 // condition is the state that a request has named. Either may be nil.
-type condition struct{ epoch, revision *uint64 }
+type condition struct {
+	epoch, revision *uint64
+	isDryRun        bool
+}
+
+// DryRun has a create, a change or an update return the state that it would store under the result, and store nothing.
+func DryRun(ctx context.Context) context.Context {
+	dry := *conditionOf(ctx)
+	dry.isDryRun = true
+	return context.WithValue(ctx, conditionKey{}, &dry)
+}
+
+// IsDryRun reports whether ctx comes from DryRun.
+func IsDryRun(ctx context.Context) bool { return conditionOf(ctx).isDryRun }
 
 // If fails unless name has that epoch and that revision of its settings, or they are nil. Under the context that it returns, a write fails too
 // if the revision has moved by then, and a seek, change or delete if the epoch has. So a request that was held up undoes nothing
@@ -21,7 +34,7 @@ func (c *Catalog) If(ctx context.Context, name string, epoch, revision *uint64) 
 	if epoch == nil && revision == nil {
 		return ctx, nil
 	}
-	ctx = context.WithValue(ctx, conditionKey{}, &condition{epoch, revision})
+	ctx = context.WithValue(ctx, conditionKey{}, &condition{epoch, revision, IsDryRun(ctx)})
 	_, err := c.ReadIf(ctx, name, conditionOf(ctx).check)
 	return ctx, err
 }

@@ -202,7 +202,7 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 		subscription.NoteUpdate(head, subscription.SettingsIn(request)...) // One that changes nothing must still void those that it has overtaken.
 		return subscription.CheckCopy(request.Copy)
 	})
-	if err == nil && resumedTS != 0 {
+	if err == nil && resumedTS != 0 && !IsDryRun(ctx) {
 		for part := range sub.Parts {
 			c.NoteReturn(sub, uint32(part), resumedTS)
 		}
@@ -232,6 +232,9 @@ func (c *Catalog) Modify(ctx context.Context, name string, edit func(*Subscripti
 func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalogv1.Head, also []clientv3.Cmp, ops ...clientv3.Op) (*Subscription, error) {
 	if err := conditionOf(ctx).checkRevision(sub); err != nil {
 		return nil, err
+	}
+	if IsDryRun(ctx) {
+		return subscription.New(sub.Name, head, sub.Shape, 0), nil
 	}
 	if err := c.budget.admitHead(ctx); err != nil {
 		return nil, err

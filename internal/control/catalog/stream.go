@@ -113,3 +113,12 @@ func (c *Catalog) NoteStop(ctx context.Context, sub *Subscription, part uint32, 
 	})
 	return err
 }
+
+// Effects returns the keys whose rows sub's last change sends, and those that it only clears, as its tables were then.
+func (c *Catalog) Effects(ctx context.Context, sub *Subscription) (scanned, cleared keys.Set, _ error) {
+	edit := sub.Shape.Editions.After(sub.Edition - 1)[0]
+	if len(edit.FormerRules.Tables) > 0 {
+		return sub.OwedByRules(ctx, c.definitions(), sub.Edition-1, sub.Edition)
+	}
+	return edit.Scan, edit.Clear.Subtract(edit.Scan), nil
+}

@@ -19,6 +19,9 @@ const hearingPatience = 10 * time.Second
 
 // ChangeSubscription refuses no scan for its length: a rolling one holds no history back.
 func (s *Service) ChangeSubscription(ctx context.Context, req *fairfeedv1.ChangeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	if req.GetPreview() {
+		ctx = catalog.DryRun(ctx)
+	}
 	if changed, err := s.changeReplicasParts(ctx, req); changed != nil || err != nil {
 		return changed, err
 	}
@@ -44,9 +47,6 @@ func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscription
 	if err != nil {
 		return nil, s.refuse(err)
 	}
-	if req.Preview {
-		return s.preview(ctx, change.ListOf, listed), nil
-	}
 	change.CheckClear = func(uri string) error { return s.checkClear(ctx, uri, true) }
 	count := func(ctx context.Context, set keys.Set) (admission.Census, error) {
 		census, err := s.takeCensus(ctx, set)
@@ -58,6 +58,9 @@ func (s *Service) change(ctx context.Context, req *fairfeedv1.ChangeSubscription
 	sub, err := afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.Change(ctx, change, count) })
 	if err != nil {
 		return nil, s.refuse(err)
+	}
+	if req.Preview {
+		return s.previewChange(ctx, sub, listed)
 	}
 	s.cfg.Logger.Info("changed a subscription", "subscription", sub.Name, "edition", sub.Edition, "ranges", len(sub.Ranges), "parts", len(sub.Parts))
 	if change.MustBeHeard(sub) {

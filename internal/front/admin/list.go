@@ -60,7 +60,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := rules.Resolve(trail, view.Command{Former: former, Given: view.Spec(change.Given()), CheckedTS: checked, PositionTS: acked.Slowest().TS})
+	resolved, err := rules.Resolve(trail, view.Command{Former: former, Given: view.Spec(change.Given(sub)), CheckedTS: checked, PositionTS: acked.Slowest().TS})
 	if err != nil {
 		return nil, invalidIf(err)
 	}

@@ -33,7 +33,10 @@ func checkSize(kept []string, added ...[]string) error {
 }
 
 func checkChangedSize(rules catalog.Rules, req *fairfeedv1.ChangeSubscriptionRequest) error {
-	added := slices.Concat(req.AddTables, req.Columns.GetRules(), req.Where.GetRules(), req.NewTables.GetRules())
+	added := slices.Concat(req.AddTables, req.Tables.GetRules(), req.Columns.GetRules(), req.Where.GetRules(), req.NewTables.GetRules())
+	if req.Tables != nil {
+		rules.Tables = nil
+	}
 	kept := slices.Concat(rules.Tables, rules.NewTables, stays(rules.Columns, req.Columns), stays(rules.Where, req.Where))
 	kept = slices.DeleteFunc(kept, func(rule string) bool { return slices.Contains(added, rule) })
 	return cmp.Or(checkSize(nil, req.RescanTables), checkSize(kept, added))

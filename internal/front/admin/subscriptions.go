@@ -20,6 +20,11 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err := checkSize(nil, req.GetSpec().GetTables(), req.GetSpec().GetColumns(), req.GetSpec().GetWhere(), req.GetSpec().GetNewTables()); err != nil {
 		return nil, s.refuse(err)
 	}
+	if req.GetPreview() && req.Claim {
+		return nil, status.Error(codes.InvalidArgument, "a create takes either preview or claim")
+	} else if req.GetPreview() {
+		ctx = catalog.DryRun(ctx)
+	}
 	s.handPartsToReplica(ctx, req.GetSpec())
 	spec, err := subscription.ParseSpec(req.GetSpec())
 	if err != nil {
@@ -47,7 +52,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if spec.SinkPlace, err = s.checkSink(ctx, req.Spec, 0); err != nil {
 		return nil, s.refuse(err)
 	}
-	if err := s.checkClear(ctx, spec.Options.Sink, spec.Snapshot()); err != nil {
+	if err := s.checkClear(ctx, spec.Options.Sink, spec.Snapshot() && !req.Preview); err != nil { // Its topic may not exist yet.
 		return nil, s.refuse(err)
 	}
 	var census admission.Census
@@ -71,6 +76,9 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	}
 	if err != nil {
 		return nil, s.refuse(err)
+	}
+	if req.Preview {
+		return s.previewCreate(ctx, sub, listed)
 	}
 	s.cfg.Logger.Info("created a subscription", "subscription", sub.Name, "ranges", len(sub.Ranges), "start_ts", sub.StartTS)
 	out := s.describeAccepted(ctx, sub)
@@ -144,6 +152,9 @@ func (s *Service) countOwed(ctx context.Context, sub *catalog.Subscription, foll
 func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.UpdateSubscriptionRequest) (*fairfeedv1.Subscription, error) {
 	if err := subscription.CheckPriority(req.GetPriority()); err != nil {
 		return nil, err
+	}
+	if req.GetPreview() {
+		return s.previewUpdate(catalog.DryRun(ctx), req)
 	}
 	if err := s.updateSink(ctx, req); err != nil {
 		return nil, err

@@ -125,6 +125,27 @@ func (f *Filter) add(text string, v verdict) error {
 	return err
 }
 
+// Without returns the rules that others lack.
+func Without(rules, others []string) []string {
+	sorted := slices.Sorted(slices.Values(others))
+	return slices.DeleteFunc(slices.Clone(rules), func(text string) bool {
+		_, found := slices.BinarySearch(sorted, text)
+		return found
+	})
+}
+
+// Edit returns the rules by which a command would undo those of former that present lacks, and add the new ones.
+func Edit(former, present []string) (edit []string) {
+	for _, text := range Without(former, present) {
+		if names, excludes := cutSign(strings.TrimSpace(text)); excludes {
+			edit = append(edit, names)
+		} else if names != "" && names[0] != '#' {
+			edit = append(edit, Subtraction(names))
+		}
+	}
+	return append(edit, Without(present, former)...)
+}
+
 // Append returns rules followed by more, less those that more repeats or reverses.
 // Subtracting a table that is withheld leaves it so.
 func Append(rules, more []string) []string {

@@ -348,8 +348,10 @@ type CheckSinkRequest struct {
 	// 0 for a subscription that does not exist yet.
 	SubscriptionId uint64 `protobuf:"varint,3,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	// It follows tables, and not keys.
-	Tables        bool `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
-	KeysOnly      bool `protobuf:"varint,10,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	Tables   bool `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
+	KeysOnly bool `protobuf:"varint,10,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Only connect, and create nothing.
+	Passive       bool `protobuf:"varint,20,opt,name=passive,proto3" json:"passive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +417,13 @@ func (x *CheckSinkRequest) GetTables() bool {
 func (x *CheckSinkRequest) GetKeysOnly() bool {
 	if x != nil {
 		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *CheckSinkRequest) GetPassive() bool {
+	if x != nil {
+		return x.Passive
 	}
 	return false
 }
@@ -539,14 +548,15 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x11CheckClearRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\".\n" +
 	"\x12CheckClearResponse\x12\x18\n" +
-	"\aproblem\x18\x01 \x01(\tR\aproblem\"\xa6\x01\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\"\xc0\x01\n" +
 	"\x10CheckSinkRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12'\n" +
 	"\x0fsubscription_id\x18\x03 \x01(\x04R\x0esubscriptionId\x12\x16\n" +
 	"\x06tables\x18\x04 \x01(\bR\x06tables\x12\x1b\n" +
 	"\tkeys_only\x18\n" +
-	" \x01(\bR\bkeysOnly\"\xbe\x01\n" +
+	" \x01(\bR\bkeysOnly\x12\x18\n" +
+	"\apassive\x18\x14 \x01(\bR\apassive\"\xbe\x01\n" +
 	"\x11CheckSinkResponse\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +

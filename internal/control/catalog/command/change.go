@@ -28,9 +28,9 @@ type Change struct {
 	// AddTables is rules to put after the subscription's.
 	AddTables []string
 	// These are as in the request. They go only with AddTables.
-	Columns, Where, NewTables *fairfeedv1.Rules
-	Swaps                     fairfeedv1.SubscriptionSpec_Swaps
-	Renames                   fairfeedv1.SubscriptionSpec_Renames
+	Tables, Columns, Where, NewTables *fairfeedv1.Rules
+	Swaps                             fairfeedv1.SubscriptionSpec_Swaps
+	Renames                           fairfeedv1.SubscriptionSpec_Renames
 	// List, unless nil, is that of the new rules, as resolved for ListOf. ListDiffers says that it is a change by itself.
 	List        []byte
 	ListOf      *subscription.Subscription
@@ -59,7 +59,7 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 	}
 	change.Add, change.Remove, change.Rescan = parse(request.GetAdd()), parse(request.GetRemove()), parse(request.GetRescan())
 	change.AddTables, change.Columns, change.Where = request.GetAddTables(), request.GetColumns(), request.GetWhere()
-	change.NewTables, change.Swaps, change.Renames = request.GetNewTables(), request.GetSwaps(), request.GetRenames()
+	change.Tables, change.NewTables, change.Swaps, change.Renames = request.GetTables(), request.GetNewTables(), request.GetSwaps(), request.GetRenames()
 	err = cmp.Or(err, subscription.CheckChoices(change.Swaps, change.Renames))
 	others := len(change.Add) + len(change.Remove) + len(change.Rescan) + change.Parts
 	switch both := change.Add.Intersect(change.Remove); {
@@ -73,8 +73,10 @@ func ParseChange(request *fairfeedv1.ChangeSubscriptionRequest) (Change, error) 
 		return Change{}, fail.Invalid("the keys from %.80q are both added and removed", both[0].Start)
 	case change.OfRules() && others > 0:
 		return Change{}, fail.Invalid("add or remove tables, or set columns or where, in a change of its own")
-	case !change.OfRules() && (request.GetPreview() || request.GetConfirmed() != ""):
-		return Change{}, fail.Invalid("only a change of tables, columns or conditions takes preview or confirmed")
+	case change.Tables != nil && len(change.AddTables) > 0:
+		return Change{}, fail.Invalid("a change takes either tables or add_tables")
+	case !change.OfRules() && request.GetConfirmed() != "":
+		return Change{}, fail.Invalid("only a change of tables, columns or conditions takes confirmed")
 	case others == 0 && !change.OfRules():
 		return Change{}, fail.Invalid("a change needs keys to add, remove or scan again, or a number of parts")
 	}
@@ -136,7 +138,7 @@ func (change Change) Plan(ctx context.Context, before subscription.Standing, env
 	if shape.Editions = kept.With(edit); edit.Divided {
 		notePassedRescans(before, shape.Editions.Edits)
 	}
-	d := &Draft{Name: change.Name, Shape: shape, NeedsFormat: change.OfRules() && change.RulesFor(before.Subscription).NeedsFormat()}
+	d := &Draft{Name: change.Name, Shape: shape, NeedsFormat: change.Tables != nil || change.OfRules() && change.RulesFor(before.Subscription).NeedsFormat()}
 	d.Fits = func(e subscription.Standing) error {
 		if !e.IsAsAsked(before.Subscription) || e.Failure != "" {
 			return fail.Aborted("subscription %q was changed, repositioned or failed meanwhile; look at it and try again", change.Name)
@@ -319,11 +321,12 @@ func (change Change) unscannedKeys(e subscription.Standing, moved keys.Set) (key
 
 func (change Change) unseenAfter(e subscription.Standing, edit subscription.Edit) (fairfeedv1.UnseenRows, error) {
 	state, needed := e.UnseenRows(), e.SinkKind().NeedsEveryRow()
-	addsTables := change.ListAdds || len(filter.Accepted(change.AddTables)) > 0
+	addsTables := change.ListAdds || len(filter.Accepted(change.Given(e.Subscription).Tables)) > 0
 	addsUnscanned := len(edit.UnscannedAdds) > 0 || addsTables && edit.Brings != fairfeedv1.Edit_BRINGS_ALL
 	clears := len(edit.Clear)+len(edit.Rescan) > 0 && !change.ForSink
 	if change.OfRules() {
-		clears = change.Columns != nil || change.Where != nil || subscription.HasRemovedTables(nil, change.AddTables)
+		clears = change.Columns != nil || change.Where != nil || subscription.HasRemovedTables(nil, change.AddTables) ||
+			change.Tables != nil && subscription.HasRemovedTables(e.Tables, change.Tables.Rules)
 	}
 	switch {
 	case addsUnscanned && needed:

@@ -14,17 +14,21 @@ import (
 
 // OfRules reports whether it changes the rules, and so nothing else.
 func (change Change) OfRules() bool {
-	return len(change.AddTables) > 0 || change.Columns != nil || change.Where != nil || change.setsPermissions()
+	return len(change.AddTables) > 0 || change.Tables != nil || change.Columns != nil || change.Where != nil || change.setsPermissions()
 }
 
 func (change Change) setsPermissions() bool {
 	return change.NewTables != nil || change.Swaps != 0 || change.Renames != 0
 }
 
-// Given returns the rules that the change itself has.
-func (change Change) Given() subscription.Rules {
+// Given returns the rules that the change itself has. One that replaces sub's has those that are new, and undoes those that go.
+func (change Change) Given(sub *subscription.Subscription) subscription.Rules {
+	tables := change.AddTables
+	if change.Tables != nil {
+		tables = filter.Edit(sub.Tables, change.Tables.Rules)
+	}
 	return subscription.Rules{
-		Tables: change.AddTables, NewTables: change.NewTables.GetRules(),
+		Tables: tables, NewTables: change.NewTables.GetRules(),
 		Columns: view.Merge(nil, change.Columns.GetRules()), Where: view.Merge(nil, change.Where.GetRules()),
 	}
 }
@@ -41,6 +45,9 @@ func (change Change) RulesFor(sub *subscription.Subscription) subscription.Rules
 }
 
 func (change Change) applyTo(spec *fairfeedv1.SubscriptionSpec) {
+	if change.Tables != nil {
+		spec.Tables = change.Tables.Rules
+	}
 	if spec.Tables = filter.Append(spec.Tables, change.AddTables); change.Columns != nil {
 		spec.Columns = view.Merge(spec.Columns, change.Columns.Rules)
 	}
@@ -103,7 +110,7 @@ func (change Change) brings(sub *subscription.Subscription) fairfeedv1.Edit_Brin
 // MustBeHeard reports whether a stream that has yet to hear of the change would send what it must not, or pass changes that no scan makes up for.
 func (change Change) MustBeHeard(changed *subscription.Subscription) bool {
 	if change.OfRules() {
-		return change.Columns != nil || change.Where != nil || change.setsPermissions() ||
+		return change.Tables != nil || change.Columns != nil || change.Where != nil || change.setsPermissions() ||
 			subscription.HasRemovedTables(nil, change.AddTables) || change.brings(changed) != fairfeedv1.Edit_BRINGS_ALL
 	}
 	return len(change.Remove) > 0 || change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(changed.ChangesOnlyKeys())) > 0

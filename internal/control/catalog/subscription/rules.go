@@ -96,8 +96,11 @@ func (s *Subscription) RulesSince(ts uint64) (took, brought bool) {
 	return took, brought
 }
 
-// HasRemovedTables reports whether the changes from the rules created to those present have appended any that leaves tables out.
+// HasRemovedTables reports whether the changes from the rules created to those present may have left tables out.
 func HasRemovedTables(created, present []string) bool {
+	if slices.ContainsFunc(filter.Without(created, present), func(rule string) bool { return !filter.Excludes(rule) }) {
+		return true
+	}
 	for _, rule := range created {
 		if len(present) > 0 && present[0] == rule {
 			present = present[1:]
