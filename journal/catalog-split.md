@@ -48,7 +48,7 @@ A caller that gave up while the registry's mirror was catching up also cost a re
 
 Real etcds serve their API over `bufconn`, and etcd's client has one global channel that must be set to nil. Three running catalogs play ten minutes of crashes, partitions and slow links in about 4 s, with no timer shortened.
 The bubble's tests caught five of six planted faults: no pause, a grace longer than the listing, writes that ignore a position's or a head's revision, and a hold that runs ahead. It missed a draft that is rebased over a later rescan, which now has a test of its own.
-Its first oracle was wrong too: a seek to now may go behind a position that is acknowledged while it is stored.
+It also found [a bug in the judging of heads](bugs/stale-mirror-mends-a-sound-subscription.md). Its first oracle was wrong: a seek to now may go behind a position that is acknowledged while it is stored.
 
 The model of two clusters moved in as well. On three shared cores, one run each:
 

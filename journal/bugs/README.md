@@ -381,6 +381,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A restored etcd took acknowledgements from consumers that it should have fenced](restored-catalog-takes-late-acks.md)
 - [A restore of PD took the GC safepoint back](restored-pd-lowers-safepoint.md)
 - [A consumer that was taken over was told to subscribe again, after a change of parts or a loss of etcd](later-change-hides-takeover.md)
+- [A slow puller mended or held a sound subscription](stale-mirror-mends-a-sound-subscription.md)
 - [After a step of PD's clock, two clusters serve one name](clock-step-gives-two-owners.md)
 - [One flipped bit in a data directory refills every copy](damaged-note-refills-every-copy.md)
 - [A puller with no memory serves a restored PD before its peers have looked](empty-puller-serves-restored-pd.md)

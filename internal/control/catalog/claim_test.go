@@ -328,3 +328,47 @@ func TestAClaimIsForgottenOnceNoPositionFromBeforeItsDeleteIsUsable(t *testing.T
 		t.Error("its name passes for new")
 	}
 }
+
+// hookedKV calls a function, if one is set, before its next transaction.
+type hookedKV struct {
+	clientv3.KV
+	next func()
+}
+
+func (kv *hookedKV) Txn(ctx context.Context) clientv3.Txn {
+	if hook := kv.next; hook != nil {
+		kv.next = nil
+		hook()
+	}
+	return kv.KV.Txn(ctx)
+}
+
+// A heartbeat reads the ledger and then the catalog. With a slow etcd, several commands fit in between.
+func TestAHeadThatIsNewerThanTheMirrorIsNeitherMendedNorHeld(t *testing.T) {
+	rescan := func(w *world) { w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}}) }
+	for name, first := range map[string]func(w, other *world){
+		"two changes":            func(w, _ *world) { rescan(w) },
+		"an import and a change": func(w, other *world) { w.importFrom(other) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			other := newStillWorld(t)
+			other.consume("orders")
+			w := other
+			if name != "two changes" {
+				w = other.start(catalogtest.Etcd(t), Config{})
+			}
+			kv, client := &hookedKV{KV: w.etcd.KV}, clientv3.NewCtxClient(w.ctx)
+			client.KV = kv
+			slow := w.start(client, Config{})
+			kv.next = func() {
+				first(w, other)
+				rescan(w)
+				must(slow.Refresh(w.ctx, "orders"))
+			}
+			slow.beat()
+			if epoch, sub := w.Cached("orders").Epoch, must(w.Refresh(w.ctx, "orders")); sub.Epoch != epoch || sub.Head.Held != "" {
+				t.Errorf("it has a new epoch: %t, and is held for %q", sub.Epoch != epoch, sub.Head.Held)
+			}
+		})
+	}
+}

@@ -119,15 +119,14 @@ func (o *Owner) withRegistryUnless(ctx, patience context.Context, do func(*regis
 	case <-patience.Done():
 		return status.FromContextError(patience.Err()).Err()
 	}
-	if began := time.Now(); reg.watch == nil || !reg.readAt.After(came) {
-		reg.readAt = time.Time{}
-		if err := o.readRegistry(ctx); err != nil {
-			return err
-		}
-		reg.readAt = began
+	var err error
+	if reg.watch == nil || !reg.readAt.After(came) {
+		err = o.readRegistry(ctx)
 	}
-	err := do(reg)
-	if err != nil { // It may have left a write that the mirror lacks.
+	if err == nil {
+		err = do(reg)
+	}
+	if err != nil { // The mirror may lack some write.
 		reg.readAt = time.Time{}
 	}
 	return err
@@ -135,6 +134,7 @@ func (o *Owner) withRegistryUnless(ctx, patience context.Context, do func(*regis
 
 func (o *Owner) readRegistry(ctx context.Context) (err error) {
 	reg := o.registry
+	reg.readAt = time.Now()
 	if reg.now, err = o.pd.Now(ctx); err != nil {
 		return err
 	}

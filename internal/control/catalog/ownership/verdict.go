@@ -169,10 +169,22 @@ func (o *Owner) settleInTurn(ctx context.Context, names []string) error {
 			if err != nil {
 				return err
 			}
-			if delete(verdicts, name); sub != nil {
-				if verdicts[name] = o.judge(sub, &batch); verdicts[name].verdict == Suspended && sub.Head.Held == "" {
-					losers = append(losers, sub)
+			if delete(verdicts, name); sub == nil {
+				continue
+			}
+			j := o.judge(sub, &batch)
+			// A head may name records that the mirror has yet to hear of, so only a later read can speak against it.
+			if j.verdict >= Blocked && sub.Head.Held == "" && sub.Learned.After(o.registry.readAt) {
+				term := o.registry.term
+				if err := o.readRegistry(ctx); err != nil {
+					return err
+				} else if o.registry.term != term { // After a restore, all that this turn has seen is void.
+					return backend.Unreachable(ctx, RegistryName, errRegistryMoved)
 				}
+				j = o.judge(sub, &batch)
+			}
+			if verdicts[name] = j; j.verdict == Suspended && sub.Head.Held == "" {
+				losers = append(losers, sub)
 			}
 		}
 		err := backend.ForEach(ctx, losers, func(ctx context.Context, sub *subscription.Subscription) error {
