@@ -34,6 +34,8 @@ All on three cores of a machine under other load, with the store, the pullers, M
 
 The script makes three or four calls for a row, where the bare writer makes one. That was not profiled. The versions took 94 bytes a row.
 
+`set=` also followed TPC-C for four times five minutes, with an append-only file. There were 82 DDLs and bulk deletes, and 41 kills of Redis or of the puller that ran the sink. After each five minutes all rows equalled MySQL's: 0.9 to 1.5 million. `del=` had no such run.
+
 ## What today's sinks share, and what they do not
 
 | Decision | Moved | Left, and why |
