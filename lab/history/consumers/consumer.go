@@ -207,6 +207,7 @@ func (c *consumer) begin() (_ *record.Stream, index int, _ *fairfeedv1.Subscribe
 	c.generation.Streams = append(c.generation.Streams, stream)
 	return stream, len(c.generation.Streams) - 1, &fairfeedv1.SubscribeRequest{
 		Name: c.name, Part: uint32(c.part), Position: c.latest.token, LastWatermark: stream.LastWatermark, Session: c.session, Peek: stream.Peek,
+		OrderByTable: c.byName && c.id%3 == 2,
 	}
 }
 

@@ -47,7 +47,9 @@ type clientFeed struct {
 }
 
 func openClient(ctx context.Context, c *client.Client, r *fairfeedv1.SubscribeRequest, gateway, singly, typed bool) (*clientFeed, error) {
-	stream, err := c.Subscribe(ctx, r.Name, client.Options{Part: r.Part, Position: r.Position, LastWatermark: r.LastWatermark, Peek: r.Peek, Gateway: gateway})
+	stream, err := c.Subscribe(ctx, r.Name, client.Options{
+		Part: r.Part, Position: r.Position, LastWatermark: r.LastWatermark, Peek: r.Peek, Gateway: gateway, OrderByTable: r.OrderByTable,
+	})
 	if err != nil {
 		return nil, err
 	}

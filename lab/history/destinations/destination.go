@@ -24,6 +24,8 @@ type Destination struct {
 	stop       func()
 	// mayBeUnused says that the sink left before it was seen to acknowledge anything.
 	mayBeUnused bool
+	// left says that the sink has moved to another.
+	left bool
 
 	mu         sync.Mutex
 	deliveries []record.Delivery
@@ -77,7 +79,7 @@ func (d *Destination) Watermark(part int, epoch uint64) uint64 {
 
 // Close fills in the reader's half of a sink's record, and returns an error if some of it was malformed.
 func (d *Destination) Close(sink *record.Sink) error {
-	d.mayBeUnused = sink.Left && !sink.Acknowledged
+	d.left, d.mayBeUnused = sink.Left, sink.Left && !sink.Acknowledged
 	d.stop()
 	d.mu.Lock()
 	defer d.mu.Unlock()

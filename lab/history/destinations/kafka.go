@@ -9,11 +9,15 @@ import (
 	"math"
 	"strconv"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/fairfeed/fairfeed/lab/history/chance"
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
@@ -41,7 +45,7 @@ func OpenKafka() (*Destination, error) {
 		broker.Close()
 		return nil, err
 	}
-	reader, err := kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	reader, err := kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords())
 	if err != nil {
 		broker.Close()
 		return nil, err
@@ -49,9 +53,13 @@ func OpenKafka() (*Destination, error) {
 	d := newDestination()
 	d.partitions = partitions
 	var reading sync.WaitGroup
-	reading.Go(func() { d.readTopic(reader) })
+	var next [partitions]atomic.Int64
+	reading.Go(func() { d.readTopic(reader, &next) })
 	d.URI = fmt.Sprintf("kafka://%s/%s?watermarks=true", broker.ListenAddrs()[0], topic)
 	d.stop = func() {
+		if d.left {
+			d.awaitEnd(reader, &next)
+		}
 		reader.Close()
 		reading.Wait()
 		broker.Close()
@@ -59,13 +67,31 @@ func OpenKafka() (*Destination, error) {
 	return d, nil
 }
 
-func (d *Destination) readTopic(reader *kgo.Client) {
+// awaitEnd is for a topic that its sink has left. A killed runner's transaction hides all later records
+// of its partitions, and there nobody fences it, so it lasts until the broker's timeout of a minute.
+func (d *Destination) awaitEnd(reader *kgo.Client, next *[partitions]atomic.Int64) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	ends, err := kadm.NewClient(reader).ListEndOffsets(ctx, topic)
+	for partition, end := range ends[topic] {
+		for next[partition].Load() < end.Offset && chance.Sleep(ctx, 50*time.Millisecond) {
+		}
+	}
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		d.reject(fmt.Errorf("reading to the end of a former topic: %w", err))
+	}
+}
+
+func (d *Destination) readTopic(reader *kgo.Client, next *[partitions]atomic.Int64) {
 	for {
 		fetches := reader.PollFetches(context.Background())
 		if fetches.IsClientClosed() {
 			return
 		}
 		for r := range fetches.RecordsAll() {
+			if next[r.Partition].Store(r.Offset + 1); r.Attrs.IsControl() {
+				continue
+			}
 			delivery, err := deliveryOf(r)
 			if err != nil {
 				d.reject(fmt.Errorf("offset %d: %w", r.Offset, err))
