@@ -39,6 +39,15 @@ Its harm grows with the rate and with the absence, and the new rule's cost only 
 | Hold a gathering open while an overlapping refill runs | A hung node in that refill would hold up consumers that do not need it |
 | Read many shards' history on one stream | Probably a third of the cost. It needs a real TiKV to show how withdrawals on a shared stream behave |
 
+## Priorities
+
+`high` has half of a core with twelve others in `overload/high-stays-fresh.yaml`. In a fivefold burst its lag peaked at 2.7 s and theirs at 13 s, and all were fresh 15 s after it.
+
+The first build made `known/merged-stream-starves-first.yaml` far worse once its heavy stream was `high`: 22 s of lag. The 1,550 small legs that gave way lost their rests, and the gate counted only their few bytes, so they sent more messages than before.
+With their rests kept and each send counted, that stream's lag peaked at 3.9 s.
+
+Priorities order only deliveries. If the feed itself does not fit, [all lag together](bugs/full-feed-delays-every-priority.md).
+
 ## Links
 
 Three ran at a time on five cores, one run each. "Before" is the same tree without these changes.
@@ -48,3 +57,19 @@ Three ran at a time on five cores, one run each. "Before" is the same tree witho
 | `links-shrink` | **One stream 98 s behind,** and live at 127 s | Passes: longest lag 44 s, live at 92 s |
 | `uneven-links`: live after | 44.1 s | 44.1 s beside it, and **65.8 s** on busier cores |
 | `thin-links`, `inbound-bound`, `wide-fan-out` | Not run | Pass, with every goal |
+
+### Moves behind full links
+
+Later runs of `links-shrink` were fresh only 90 to over 110 s in, and `db71d80d` at 100 s. No watermark moved for 40 s, though the links were full.
+Heirs took slices from living owners, whose connections starve by turns while the median node seems fresh. And the coordinator moved slices, since an echo's queue was blamed on each direction by turns and so some puller always seemed to have room.
+
+| Build, on a host that withheld up to a quarter | Fresh at |
+|---|---|
+| As it was | 95, 105, 110 s, and once not by 110 |
+| An heir with a full link declines | Over 110 s, twice |
+| And a link stays over capacity for 4 s | Over 110 s |
+| No heir takes a slice from a living owner | Over 110 s: the coordinator moved slices |
+| Nor does the coordinator, as a bound | 80 s |
+| The second and third, with both directions blamed, and established legs spared the newcomers' small messages | **85 and 80 s** |
+
+We first took the heirs for the whole cause. Either kind of move is enough to lose the gain, so no single change showed any.

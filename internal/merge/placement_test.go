@@ -80,7 +80,7 @@ func (m *model) owner(leg *pullerv1.Leg) string {
 }
 
 func (m *model) declines(puller string, leg *pullerv1.Leg) bool {
-	return puller != m.owner(leg) && !leg.Insists && m.health(puller).Declines(m.health(m.owner(leg)))
+	return puller != m.owner(leg) && !leg.Insists && m.health(puller).Declines(m.health(m.owner(leg)), false)
 }
 
 func (m *model) Layout(context.Context, uint64) (*pullerv1.Layout, error) { return m.layout, nil }

@@ -49,15 +49,16 @@ func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1
 }
 
 // declines returns why the legs in span should stay with their slice's owner, or nil.
-func (p *Puller) declines(span keys.Range) error {
-	own := p.health.Of(p.config.Advertise)
-	if !own.Late() {
+func (p *Puller) declines(span keys.Range, insists bool) error {
+	own, subscribed := p.health.Of(p.config.Advertise), p.subscribed.Load()
+	noRoom := p.headroom.LinkOverCapacity() && subscribed != nil && len(p.feed.Unfollowed(subscribed.Clip(span))) > 0
+	if !noRoom && (insists || !own.Late()) {
 		return nil
 	}
 	view := p.member.View()
 	holds := func(slice *fairfeedv1.Slice) bool { return keys.FromProto(slice.Range).Contains(span.Start) }
 	owner := view.Layout.Slices[slices.IndexFunc(view.Layout.Slices, holds)].Pullers[0]
-	if p.firstCopies(view).Contains(span.Start) || !own.Declines(p.health.Of(owner)) {
+	if p.firstCopies(view).Contains(span.Start) || !own.Declines(p.health.Of(owner), noRoom) {
 		return nil
 	}
 	return status.Errorf(codes.Unavailable, "the puller is behind, and leaves these keys to their owner %s", owner)

@@ -22,6 +22,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
+- [When the feed itself does not fit, every subscription lags](full-feed-delays-every-priority.md)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
@@ -59,7 +60,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Statuses and alerts
 
-- [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
 
 ### What a copy is owed
 
@@ -679,6 +679,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Statuses and alerts
 
+- [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
 - [A status could miss a scan, or misjudge its wait](scans-have-false-statuses.md)
 - [`cluster wait` returned while no process ran a sink](cluster-wait-ignores-sinks.md)
 - [`cluster wait` returned just after the process of a sink was killed](cluster-wait-trusts-dead-sink-process.md)

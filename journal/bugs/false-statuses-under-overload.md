@@ -11,7 +11,7 @@
 
 **Cause.** A puller infers what is short from delays. [The reasons' words suggest](../true-statuses.md#reasons-that-were-only-the-last-in-a-list) that slow echoes on a busy machine look like a full link, that a late node looks like a short path, and that a path is named for up to 20 s after it has cleared. The silent stall was never traced.
 
-**Open.** A path that has cleared is no longer said to be needed. On `e3ce2b2`, with two cores for each seed, none of 50 overload seeds claimed a false overload, and none of 100 seeds stalled in silence. The newcomers' reasons were not counted again.
+**First tries.** A path that has cleared is no longer said to be needed. On `e3ce2b2`, with two cores for each seed, none of 50 overload seeds claimed a false overload, and none of 100 seeds stalled in silence. The newcomers' reasons were not counted again.
 
 One fix was built and dropped. It ignored an echo's delay if a late wake-up of the puller in the last second could explain it, unless changes piled up too.
 
@@ -31,11 +31,18 @@ It hides no true overload, but the lab found no false claim in those runs, or in
 
 The silent stall does come back when the seeds are that starved: `no_silent_stall` failed in one of six at once, and in five of twelve. Most had no reason in their last status, as when the lab's `describe` gets no answer in 2 s. In seed 82001 the lab also did not bear out "spare capacity on the inbound link". Neither was traced.
 
-**Test.** No test asserts a speed. These depend on a want of CPU: the first showed it on 14 cores of a full machine.
+**Fix.** Each claim now rests on a measurement that its false cause cannot move.
 
-```sh
-bin/fairfeed-lab campaign scenarios/overload/campaign.yaml --seeds 82001-82200 --parallel 9
-bin/fairfeed-lab campaign --seeds 17472
-```
+| It said | Because | Now |
+|---|---|---|
+| A link is full | An echo also waits for the programs at both ends. The kernel's smoothed round trip does too, by delayed acknowledgements | A TCP handshake, which kernels answer and time, must have met the queue. The rates follow that too |
+| Too small, of mostly idle processors | Two steps of queue made the use at that moment the limit | The limit is the cores, unless live work alone has been too much |
+| There is room to lose a puller, at its quota and 18 s behind | With no bulk work the capacity in bytes was 0, which erased the limit | The limit is what it used while over capacity |
+| Over capacity in only half of the samples | One quiet step began the count again | A quiet step undoes two, and both directions of a link can be full |
+| A node's path is short, after a freeze or on full processors | Any late node counted | Its delay must grow, while the processors have no queue |
+| An established stream gives way to established streams | A gate had one sentence for all | Newcomers have their own |
 
-**Scenario.** `scenarios/overload/campaign.yaml`. No small test can show this, since it takes a host that withholds processors, and one seed in a hundred has it.
+The lab found no false claim among about 8,000 of "over capacity", in runs of `links-shrink`, `uneven-links` and `high-stays-fresh` on busy cores. The 200 seeds were not played again.
+A node that is itself slow, and falls ever further behind, still looks like its path. Seed 17472's late status was not traced.
+
+**Tests.** In `headroom`: `TestSlowEchoesCountOnlyIfAHandshakeMeetsTheirQueue`, `TestABurstOfGoroutinesIsNotTakenForTheProcessorsLimit`, `TestAnOverloadWithLullsIsStillSaid`, `TestTheBacklogOfAPauseIsNoShortPath` and `TestAPathThatHasClearedIsNotSaidToBeNeeded`.

@@ -22,4 +22,7 @@ Each of the stream's messages waits for its connection's writer, and that for ev
 So we let only four small messages of a crowded puller pass through Go's run queue at a time, each waiting at most a second. With one core, the plain stream then had **6.4 s** in place of 7.1, and the small subscriptions up to 4.8 s in place of 2.8.
 With 200,000 changes both heavy streams stood still, at **26 and 25 s.** That only moved the lag, and was dropped.
 
+**With priorities.** On one core of its own the plain stream had a p99 of 12 and 20 s in two runs, and the Go consumer 2.3 and 3.2 s. Given `--priority high`, it [stayed under 3.9 s](../those-behind.md#priorities), and the others took the lag.
+Among equals it still loses first. Left to try: larger messages for a plain stream that is behind, since it sends about one in each pass of the run queue.
+
 **Scenario.** `scenarios/known/merged-stream-starves-first.yaml`. No small test can show this, since it comes of the order in which Go runs goroutines on full processors.

@@ -62,7 +62,7 @@ func TestAPullerIsSlowOnlyBesideOneThatIsFresh(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			board := run(t, func() time.Duration { return c.own }, c.peer)
 			time.Sleep(2 * s)
-			slow, peerSlow, declining := board.Slow("self"), board.Slow("peer"), board.Of("self").Declines(board.Of("peer"))
+			slow, peerSlow, declining := board.Slow("self"), board.Slow("peer"), board.Of("self").Declines(board.Of("peer"), false)
 			if slow != c.slow || peerSlow != c.peerSlow || declining != c.declining {
 				t.Errorf("%s: it is slow: %t, its peer: %t, and it declines: %t", name, slow, peerSlow, declining)
 			}
@@ -80,4 +80,11 @@ func TestAHiccupMakesNoPullerLate(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnHeirWithNoRoomTakesASliceOnlyFromAnOwnerThatIsGone(t *testing.T) {
+	var fresh Health
+	if late := (Health{Delay: time.Minute}); fresh.Declines(late, false) || !fresh.Declines(late, true) || fresh.Declines(Health{Gone: true}, true) {
+		t.Error("it has not gone by its room and the owner's heartbeats")
+	}
 }

@@ -35,5 +35,8 @@ func (h Health) WorseThan(other Health) bool {
 func (h Health) SlowBeside(other Health) bool { return !other.Late() && h.WorseThan(other) }
 
 // Declines reports whether an heir should leave a slice's streams to its owner. One that is late
-// itself would only be later with them, and the slice would be followed twice.
-func (h Health) Declines(owner Health) bool { return h.Late() && !owner.WorseThan(h) }
+// itself would only be later with them, and the slice would be followed twice. One whose link has no room for the slice
+// takes it only from an owner that is gone: behind a full link a few connections starve while most seem fresh.
+func (h Health) Declines(owner Health, noRoom bool) bool {
+	return noRoom && !owner.Gone || h.Late() && !owner.WorseThan(h)
+}

@@ -55,7 +55,7 @@ func TestDiskIsReadOnlyInATurnAndMemoryWithout(t *testing.T) {
 			t.Errorf("reading memory: %v", err)
 		}
 		_, err := behind.Read()
-		if _, waiting := f.turns.Shortage(); !errors.Is(err, context.Canceled) || behind.Passed() > 0 || f.Floor() > 0 || waiting {
+		if _, waiting := f.turns.Shortage(false); !errors.Is(err, context.Canceled) || behind.Passed() > 0 || f.Floor() > 0 || waiting {
 			t.Errorf("a cursor that gave up waiting got %v and passed %d blocks. The floor is %d, and it still waits: %v", err, behind.Passed(), f.Floor(), waiting)
 		}
 	})

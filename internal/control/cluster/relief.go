@@ -114,7 +114,7 @@ func (s *strain) observe(pullers []string, survey survey, slow map[string]time.D
 			s.checks[addr] = 0
 		case s.settling > 0: // It may only be busy with registering.
 			overloaded, s.checks[addr] = append(overloaded, addr), s.checks[addr]+weight/2
-		case isSlow || survey[addr].overloaded():
+		case isSlow || report{room: s.rooms[addr]}.overloaded():
 			overloaded, s.checks[addr], s.calmSince = append(overloaded, addr), s.checks[addr]+weight, time.Now()
 		case slices.ContainsFunc(resources, func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) && !roomy(r) }):
 			tight, s.checks[addr], s.calmSince = append(tight, addr), s.checks[addr]+tightWeight, time.Now()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 )
 
@@ -93,4 +94,16 @@ func TestAnOverloadedHeirIsRelievedBeforeTheSeatIsForgotten(t *testing.T) {
 	all[3].stop()
 	f.settled(all[:3]...)
 	f.await("the heir's work fits", func() bool { return all[1].owns(shardCount) <= 650 })
+}
+
+// Behind a full link, a puller often leaves a survey unanswered.
+func TestAnOverloadedPullerThatIsSilentHasNoRoom(t *testing.T) {
+	full := report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{{Name: string(capacity.InboundLink), OverCapacity: true}}}}
+	s, both := newStrain(), []string{"a", "b"}
+	s.observe(both, survey{"a": full, "b": full}, nil)
+	for range 2 * strainedChecks {
+		if strained := s.observe(both, survey{"a": full}, nil); len(strained) > 0 {
+			t.Fatalf("%v would be relieved", strained)
+		}
+	}
 }

@@ -49,7 +49,7 @@ func (j *Job) noteBounds(share int64) {
 // Limit returns what bounds the job's speed. It may be called at any time.
 func (j *Job) Limit() fairfeedv1.ScanStatus_Limit {
 	what, heldBack := j.WaitingFor()
-	_, ofMemory := j.pool.Gate.Shortage()
+	_, ofMemory := j.pool.Gate.Shortage(true)
 	reads := &j.status.reads
 	switch {
 	case heldBack && ofMemory:

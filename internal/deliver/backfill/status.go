@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 // retryTime is how long a setback is still blamed once its task is in line again. A try that meets it anew then never changes the status.
@@ -87,8 +88,8 @@ func (s *status) released() (tasks []*task) {
 
 // Shortage says what work at the gate waits for, or returns "". Memory is not
 // blamed while reads hold it in line for slots, since more would only lengthen that line.
-func (p *Pool) Shortage() string {
-	shortage, ofMemory := p.Gate.Shortage()
+func (p *Pool) Shortage(newcomer bool) string {
+	shortage, ofMemory := p.Gate.Shortage(newcomer)
 	if ofMemory && p.slotWaits.Load() > 0 {
 		return ""
 	}
@@ -100,7 +101,7 @@ func (j *Job) WaitingFor() (what string, heldBack bool) {
 	s := &j.status
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	shortage := j.pool.Shortage()
+	shortage := j.pool.Shortage(j.request.Lane.Class == queue.Page)
 	switch {
 	case s.mu.trouble != "" && (s.mu.troubleEnds.IsZero() || time.Now().Before(s.mu.troubleEnds)):
 		return s.mu.trouble, false

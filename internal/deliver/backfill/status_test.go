@@ -57,7 +57,7 @@ func TestMemoryThatOthersHoldInLineForSlotsIsNotBlamed(t *testing.T) {
 			last = job
 			time.Sleep(time.Millisecond)
 		}
-		if _, short := f.Gate.Shortage(); !short || waitingFor(last) != "scan slots" {
+		if _, short := f.Gate.Shortage(true); !short || waitingFor(last) != "scan slots" {
 			t.Errorf("memory is short: %t, and the last job waits for %s", short, waitingFor(last))
 		}
 	})

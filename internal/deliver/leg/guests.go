@@ -12,10 +12,10 @@ import (
 
 // declines returns why the puller leaves a leg to its slice's owner, or nil. A leg of schemas costs no second copy.
 func (s *Service) declines(request *pullerv1.Leg) error {
-	if s.config.Declines == nil || request.GetInsists() || request.GetSelection().GetSchemas() {
+	if s.config.Declines == nil || request.GetSelection().GetSchemas() {
 		return nil
 	}
-	return s.config.Declines(keys.FromProto(request.GetSpan()))
+	return s.config.Declines(keys.FromProto(request.GetSpan()), request.GetInsists())
 }
 
 // SendBack ends the legs that the puller would now decline, so that no reader keeps it from giving up a second copy.

@@ -27,8 +27,8 @@ func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
 	var late atomic.Bool
 	f.config.Feed, f.config.Log, f.config.Starts = followed, log, start.New(followed, f.catalog, nil)
 	f.config.Backfill.Gate = f.config.Sends
-	f.config.Declines = func(keys.Range) error {
-		if late.Load() {
+	f.config.Declines = func(_ keys.Range, insists bool) error {
+		if late.Load() && !insists {
 			return status.Error(codes.Unavailable, "go to the owner")
 		}
 		return nil

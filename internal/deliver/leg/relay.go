@@ -65,7 +65,7 @@ func (r *Relay) obstacle() (what string, heldBack bool) {
 	if r.port.Any() {
 		return r.service.portShortage(), false
 	}
-	what = r.service.shortage(hindrances)
+	what = r.service.shortage(hindrances, true)
 	return what, what != ""
 }
 

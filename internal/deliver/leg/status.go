@@ -163,7 +163,7 @@ func (l *leg) obstacle() (what string, heldBack bool) {
 		job = cmp.Or(job, s.snapshot.Load())
 	}
 	s.mu.Unlock()
-	path, shortage := l.guard.Short(l.service.config.Self), l.service.shortage(hindrances)
+	path, shortage := l.guard.Short(l.service.config.Self), l.service.shortage(hindrances, !l.established.Load())
 	switch {
 	case l.sub.Load().Paused:
 		return "the subscription to be resumed", false
@@ -192,11 +192,11 @@ func (s *Service) portShortage() string {
 }
 
 // shortage says what the gate at which some work waits is short of, or returns "".
-func (s *Service) shortage(hindrances [hindranceKinds]int) (what string) {
+func (s *Service) shortage(hindrances [hindranceKinds]int, newcomer bool) (what string) {
 	if hindrances[atSendGate] > 0 {
-		what, _ = s.config.Sends.Shortage()
+		what, _ = s.config.Sends.Shortage(newcomer)
 	} else if hindrances[atReadGate] > 0 {
-		what = s.config.Backfill.Shortage()
+		what = s.config.Backfill.Shortage(newcomer)
 	}
 	return what
 }

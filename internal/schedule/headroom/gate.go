@@ -17,15 +17,15 @@ const plenty = 16
 type Gate struct {
 	origin time.Time
 	memory int64
-	// quantum is unbounded unless the link is short.
-	quantum atomic.Int64
-	room    atomic.Pointer[float64]
+	// The quanta are unbounded unless the link is short, or for newcomers some path.
+	quantum, newcomersQuantum atomic.Int64
+	room                      atomic.Pointer[float64]
 
 	mu     sync.Mutex
 	budget *queue.Budget[*Pass]
 	timer  *time.Timer
 	// shortage says what the rate is short of, in words.
-	shortage, memoryShortage string
+	shortage, newcomersShortage, memoryShortage string
 }
 
 // Request asks for a Pass. Due only orders the requests of one Rank.
@@ -49,12 +49,18 @@ func NewGate(bytesPerSecond float64, memory int64) *Gate {
 	g := &Gate{origin: time.Now(), memory: memory, budget: queue.NewBudget[*Pass](bytesPerSecond, memory), shortage: "spare capacity", memoryShortage: "memory"}
 	g.timer = time.AfterFunc(queue.Forever, func() { g.Settle(queue.Cost{}) })
 	g.quantum.Store(math.MaxInt32)
+	g.newcomersQuantum.Store(math.MaxInt32)
 	g.room.Store(new(math.Inf(1)))
 	return g
 }
 
 // Quantum returns the most bytes to ask for at a time. They go in one burst, behind which live work must wait.
-func (g *Gate) Quantum() int { return int(g.quantum.Load()) }
+func (g *Gate) Quantum(newcomer bool) int {
+	if newcomer {
+		return int(g.newcomersQuantum.Load())
+	}
+	return int(g.quantum.Load())
+}
 
 // Room returns the rate that a newcomer can get, which is infinite unless a link, a path or the processors have lately been full.
 func (g *Gate) Room() float64 { return *g.room.Load() }
@@ -113,7 +119,7 @@ func (g *Gate) TryTakeMemory(bytes int64) (taken bool) {
 }
 
 // Shortage says what requests wait for, or "" if nothing is short, and whether that is memory.
-func (g *Gate) Shortage() (waitingFor string, memory bool) {
+func (g *Gate) Shortage(newcomer bool) (waitingFor string, memory bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch short, _ := g.budget.MemoryShortage(time.Since(g.origin)); {
@@ -121,6 +127,8 @@ func (g *Gate) Shortage() (waitingFor string, memory bool) {
 		return g.memoryShortage, true
 	case g.budget.InTurn() == nil:
 		return "", false
+	case newcomer && g.newcomersShortage != "":
+		return g.newcomersShortage, false
 	}
 	return g.shortage, false
 }
@@ -132,10 +140,10 @@ func (g *Gate) MemoryShortage() (short bool, lasted time.Duration) {
 	return g.budget.MemoryShortage(time.Since(g.origin))
 }
 
-func (g *Gate) setRates(rates queue.Rates, shortage string) {
+func (g *Gate) setRates(rates queue.Rates, shortage, newcomersShortage string) {
 	g.change(func() {
 		g.budget.SetRates(rates, time.Since(g.origin))
-		g.shortage = shortage
+		g.shortage, g.newcomersShortage = shortage, newcomersShortage
 	})
 }
 

@@ -23,6 +23,8 @@ const (
 	linkFloor, processorFloor = 64 << 10, 4 << 20
 	// For the processors a read and a send count as at least so many bytes. Each costs them that much, however few rows it has.
 	leastReadBytes, leastSendBytes = 32 << 10, 8 << 10
+	// A direction that carries asFull of what the other does shares the blame for a queue. TCP's back-offs leave lulls, so it stays over capacity for linkOverSteps.
+	asFull, linkOverSteps = 0.9, 4 * window
 	// An alarm holds for alarmFor, and is repeated after half of that.
 	alarmFor = 4 * step
 )
@@ -83,6 +85,8 @@ type resource struct {
 	latest float64
 	// exhausted says that live work alone has been too much, and that a queue has stood lately.
 	exhausted bool
+	// overSteps is for how many more it is over capacity.
+	overSteps int
 	// usualLive is a long mean of live work.
 	usualLive float64
 	// backlog rises with each step in which changes wait for the link, and falls with each other.
@@ -147,14 +151,17 @@ func (g *Governor) step(runnable time.Duration) {
 		}
 		g.lastRead = now.at
 	}
-	// An echo cannot tell the directions apart, but the full one carries more.
+	// An echo cannot tell the directions apart, but the full one carries more. Both may be full.
 	trip := g.echoes.least()
 	g.config.LinkQueue(trip.delay)
 	g.inbound.target, g.outbound.target = trip.target(), trip.target()
-	inQueue, outQueue := g.linkQueue(trip), time.Duration(0)
-	if g.outbound.total() > g.inbound.total() {
-		inQueue, outQueue = outQueue, inQueue
+	queueOf := func(link, other *resource) time.Duration {
+		if link.total() < asFull*other.total() {
+			return 0
+		}
+		return g.linkQueue(trip)
 	}
+	inQueue, outQueue := queueOf(&g.inbound, &g.outbound), queueOf(&g.outbound, &g.inbound)
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	g.processors.step(runnable, 0, max(read, sent, float64(max(leastReadBytes*(now.reads-g.last.reads), leastSendBytes*(now.sends-g.last.sends)))/seconds))
 	g.inbound.step(inQueue, float64(in)/seconds-read, read)
@@ -234,9 +241,12 @@ func (r *resource) note(use float64, backlog bool) {
 	r.usualLive += (r.live - r.usualLive) / (2 * window)
 	r.use += (use - r.use) / window
 	r.latest += (use - r.latest) / 3
-	switch r.exhausted = r.overCapacity() || r.exhausted && r.scarce(); {
-	case r.overCapacity():
-		r.limit = r.use
+	r.overSteps = max(r.overSteps-1, 0)
+	switch r.exhausted = r.exhausted && r.scarce(); {
+	case r.overloaded() && r.kind == capacity.CPU:
+		r.limit, r.exhausted, r.overSteps = r.use, true, 1
+	case r.overloaded() && r.backlog >= window/2: // Others' traffic can keep a queue on a link that still carries all of the puller's.
+		r.limit, r.overSteps = r.use, linkOverSteps
 	case r.capacity == 0 && !r.scarce():
 		r.limit = 0
 	default:
@@ -244,11 +254,8 @@ func (r *resource) note(use float64, backlog bool) {
 	}
 }
 
-// overCapacity reports whether live work alone does not fit. Others' traffic can
-// keep a queue on a link that still carries all of the puller's, so a link is blamed only if changes pile up too.
-func (r *resource) overCapacity() bool {
-	return r.overloaded() && (r.kind == capacity.CPU || r.backlog >= window/2)
-}
+// overCapacity reports whether live work alone does not fit.
+func (r *resource) overCapacity() bool { return r.overSteps > 0 }
 
 // limitLocked holds a gate to what its link and the processors both have room for, and its newcomers to what the paths have.
 func (g *Governor) limitLocked(gate *Gate, link *resource, leastBytes, minQuantum float64) {
@@ -257,18 +264,21 @@ func (g *Governor) limitLocked(gate *Gate, link *resource, leastBytes, minQuantu
 		tightest = &g.processors
 	}
 	rate, newcomers := min(link.rate, g.processors.rate), g.newcomers.rate()
-	var shortage string // a rate that is only growing is soon enough
+	var shortage, ofNewcomers string // a rate that is only growing is soon enough
 	switch {
 	case tightest.overCapacity():
 		shortage = fmt.Sprintf("the %s of puller %s, which is over capacity", tightest.kind, g.config.Self)
-	case tightest.scarce() && rate < newcomers:
+	case tightest.scarce():
 		shortage = fmt.Sprintf("spare capacity on the %s of puller %s", tightest.kind, g.config.Self)
-	case newcomers <= rate && g.newcomers.givingWay:
-		shortage = "established subscriptions, which need " + g.shortPath
-	case newcomers <= rate:
-		shortage = "its rate to recover from giving way to established subscriptions, which lately needed " + g.shortPath
 	}
-	gate.setRates(queue.Rates{Bytes: rate, PageBytes: newcomers, Tasks: g.processors.rate / leastBytes}, shortage)
+	switch {
+	case tightest.overCapacity() || rate < newcomers:
+	case g.newcomers.givingWay:
+		ofNewcomers = "established subscriptions, which need " + g.shortPath
+	default:
+		ofNewcomers = "its rate to recover from giving way to established subscriptions, which lately needed " + g.shortPath
+	}
+	gate.setRates(queue.Rates{Bytes: rate, PageBytes: newcomers, Tasks: g.processors.rate / leastBytes}, shortage, ofNewcomers)
 	room := newcomers
 	if tightest.scarce() {
 		room = min(room, rate)
@@ -276,11 +286,15 @@ func (g *Governor) limitLocked(gate *Gate, link *resource, leastBytes, minQuantu
 	gate.room.Store(&room)
 
 	// A smaller page costs as much of a slot, so a burst has no bound unless the network is short.
-	burstRate := newcomers
+	burstRate := math.Inf(1)
 	if link.scarce() {
-		burstRate = min(burstRate, link.rate)
+		burstRate = link.rate
 	}
-	gate.quantum.Store(int64(min(max(burstRate*quantumTime.Seconds(), minQuantum), math.MaxInt32)))
+	quantum := func(rate float64) int64 {
+		return int64(min(max(rate*quantumTime.Seconds(), minQuantum), math.MaxInt32))
+	}
+	gate.quantum.Store(quantum(burstRate))
+	gate.newcomersQuantum.Store(quantum(min(burstRate, newcomers)))
 }
 
 // Report describes the puller's headroom.
@@ -294,7 +308,7 @@ func (g *Governor) Report() *fairfeedv1.Headroom {
 		processors.Limit = float64(runtime.GOMAXPROCS(0))
 	}
 	memory := &fairfeedv1.Headroom_Resource{Name: string(capacity.Memory), Use: float64(g.Reads.Used().Memory), Limit: float64(g.config.Memory)}
-	_, memory.Scarce = g.Reads.Shortage()
+	_, memory.Scarce = g.Reads.Shortage(true)
 	return &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{inbound, outbound, processors, memory}}
 }
 

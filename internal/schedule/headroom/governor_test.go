@@ -15,7 +15,10 @@ func TestAPathThatHasClearedIsNotSaidToBeNeeded(t *testing.T) {
 			g.newcomers.step(giveWay, 1<<20)
 		}
 		g.limitLocked(g.Reads, &g.inbound, leastReadBytes, minReadQuantum)
-		return g.Reads.shortage
+		if g.Reads.shortage != "" || g.Reads.Quantum(false) < 1<<20 {
+			t.Errorf("an established stream waits for %q, and sends %d bytes at a time", g.Reads.shortage, g.Reads.Quantum(false))
+		}
+		return g.Reads.newcomersShortage
 	}
 	if reason := reasonAfter(window, false); reason != "" {
 		t.Errorf("before it gave way, a newcomer waits for %q", reason)
@@ -28,5 +31,17 @@ func TestAPathThatHasClearedIsNotSaidToBeNeeded(t *testing.T) {
 	}
 	if reason := reasonAfter(int(forgetAfter/step), false); reason != "" {
 		t.Errorf("with its rate back, a newcomer waits for %q", reason)
+	}
+}
+
+func TestBothDirectionsAreBlamedOnlyIfTheyCarryAboutAsMuch(t *testing.T) {
+	for sent, both := range map[float64]bool{0.97e6: true, 0.5e6: false} {
+		g := New(Config{Sockets: new(Sockets), Feeds: func(func(uint64, time.Duration, uint64)) {}, LinkQueue: func(time.Duration) {}})
+		g.echoes[0].Store(&roundTrip{delay: 100 * time.Millisecond})
+		g.confirmed.Store(new(time.Now().Add(time.Hour)))
+		g.inbound.totals[window-1], g.outbound.totals[window-1] = 1e6, sent
+		if g.step(0); g.inbound.queuedSteps != 1 || (g.outbound.queuedSteps == 1) != both {
+			t.Errorf("sending %.0f bytes a second, the queues have stood for %d and %d steps", sent, g.inbound.queuedSteps, g.outbound.queuedSteps)
+		}
 	}
 }

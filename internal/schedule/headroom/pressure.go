@@ -65,9 +65,9 @@ func (g *Governor) senseFeedsLocked(seconds float64) {
 
 // Pressure describes the last step.
 func (g *Governor) Pressure() Pressure {
-	waitsFor, memory := g.Reads.Shortage()
+	waitsFor, memory := g.Reads.Shortage(true)
 	readsWait, remote := waitsFor != "" && !memory, g.config.Sockets.useLink()
-	sendsWaitFor, _ := g.Sends.Shortage()
+	sendsWaitFor, _ := g.Sends.Shortage(true)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	link, newcomers := &g.inbound, g.newcomers.rate()
@@ -87,4 +87,11 @@ func (g *Governor) Pressure() Pressure {
 		p.PathFull = p.PathFull || remote && steps >= fullPathSteps && g.processors.stepsSinceFull > window
 	}
 	return p
+}
+
+// LinkOverCapacity reports whether live changes alone have filled the link in the last few seconds.
+func (g *Governor) LinkOverCapacity() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.inbound.overCapacity() || g.outbound.overCapacity()
 }

@@ -66,7 +66,7 @@ func passTinyTasks(t *testing.T, class queue.Class, sends bool) {
 		if got, longest := run(30*time.Second, spare); got < spare/2 || longest > 500*time.Millisecond {
 			t.Errorf("with room for %d pages a second it read %.0f, and live changes waited up to %v", spare, got, longest)
 		}
-		if reason, _ := gate.Shortage(); !strings.Contains(reason, "spare capacity on the CPU") {
+		if reason, _ := gate.Shortage(true); !strings.Contains(reason, "spare capacity on the CPU") {
 			t.Errorf("the scan waits for %q", reason)
 		}
 		run(10*time.Second, 100*spare)
