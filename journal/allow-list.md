@@ -82,6 +82,6 @@ One rolling upgrade from the released binaries ran under load, with two pullers,
 
 ## Costs
 
-On a busy machine, a command over 100,000 tables takes 1.5 to 3.7 s and stores 370 to 530 KB. A million tables under `--new-tables '*.*'` take 18 s.
+On a busy machine, a command over 100,000 tables takes 1.5 to 3.7 s and stores 370 to 530 KB. It [looks only at the tables in its reach](a-million-tables.md), so a million cost 18 s only if the rules match them all.
 
 The package went from 2,856 lines to about 2,270, where the plan was to lose 1,400. The reader of lineages has 184 of them. Most of what the plan left out is the past: replays, seeks and lost history.
