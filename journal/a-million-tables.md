@@ -62,8 +62,8 @@ N is the store's tables, T one subscription's, and S the subscriptions.
 
 | Question | Options | Chosen, and why |
 |---|---|---|
-| How to load less | Decode only what a rule can match; keep each definition packed; share shapes | **Shapes.** Subscriptions together match every table, and a packed one must be unpacked for each stream. A store whose million tables all differ gains nothing, and we found none |
-| How to find the shape | A JSON library's iterator; two passes of `encoding/json`; counting brackets | **Brackets.** Two passes cost about as much as the whole parse. The parts are still decoded by the library, and any doubt takes the whole parse |
+| How to load less | Decode only what a rule can match; keep each definition packed; share shapes | **Shapes.** Subscriptions together match every table, and a packed one must be unpacked for each stream. A store whose million tables all differ keeps the former costs |
+| How to find the shape | A JSON library's iterator; two passes of `encoding/json`; counting brackets | **Brackets.** By estimate two passes cost about as much as the whole parse. The parts are still decoded by the library, and any doubt takes the whole parse |
 | A stream that goes back further than the history | Load again; undo the DDLs since | **Load again,** and say so in its status. Undoing needs a read of each changed key, and would differ on ingested definitions |
 | The memory limit | Count shared shapes once; count as before | **As before,** which is safe. So a million tables need a limit of 8 GiB, and use far less |
 

@@ -69,7 +69,7 @@ func (a *Alone) Use(ctx context.Context, store *tikv.Store, now uint64, work fun
 type noSubscriptions struct{ leg.Catalog }
 
 func (noSubscriptions) All() []*catalog.Subscription                          { return nil }
-func (noSubscriptions) FirstCreated() time.Time                               { return time.Time{} }
+func (noSubscriptions) FirstCohortEnd() time.Time                             { return time.Time{} }
 func (noSubscriptions) Progress(*catalog.Subscription) catalog.Progress       { return nil }
 func (noSubscriptions) TicketLeft(sub *catalog.Subscription) admission.Ticket { return sub.Ticket() }
 func (noSubscriptions) Rivals(admission.Ticket) (none admission.Rivals)       { return none }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -14,11 +15,14 @@ const lineReuse = 2 * time.Millisecond
 // maxSharedRanges bounds the cost of a forecast. One for a subscription with more does not count on shared pages.
 const maxSharedRanges = 256
 
+// cohortGap is between two creates, since a script may take minutes for hundreds of them.
+const cohortGap = 5 * time.Second
+
 // snapshotLine is the order of the unfinished snapshots, as last drawn up.
 type snapshotLine struct {
 	sync.Mutex
 	admission.Line
-	firstCreated, expires time.Time
+	cohortEnd, expires time.Time
 }
 
 // Rivals returns the unfinished snapshots that the holder of ticket shares the store with. Paused
@@ -30,12 +34,12 @@ func (c *Catalog) Rivals(ticket admission.Ticket) admission.Rivals {
 	return c.line.Rivals(ticket)
 }
 
-// FirstCreated returns when the oldest subscription was created.
-func (c *Catalog) FirstCreated() time.Time {
+// FirstCohortEnd returns when the creates that began with the oldest subscription had paused for cohortGap.
+func (c *Catalog) FirstCohortEnd() time.Time {
 	c.line.Lock()
 	defer c.line.Unlock()
 	c.refreshLineLocked()
-	return c.line.firstCreated
+	return c.line.cohortEnd
 }
 
 func (c *Catalog) refreshLineLocked() {
@@ -44,10 +48,10 @@ func (c *Catalog) refreshLineLocked() {
 		return
 	}
 	subs := c.All()
-	c.line.Line, c.line.firstCreated = c.drawUpLine(subs), now
-	for _, sub := range subs {
-		if sub.CreateTime.Before(c.line.firstCreated) {
-			c.line.firstCreated = sub.CreateTime
+	c.line.Line, c.line.cohortEnd = c.drawUpLine(subs), now
+	for i, sub := range slices.SortedFunc(slices.Values(subs), func(a, b *Subscription) int { return a.CreateTime.Compare(b.CreateTime) }) {
+		if i == 0 || sub.CreateTime.Before(c.line.cohortEnd) {
+			c.line.cohortEnd = sub.CreateTime.Add(cohortGap)
 		}
 	}
 	c.line.expires = time.Now().Add(time.Duration(len(subs)/100) * lineReuse)

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 )
@@ -30,6 +32,20 @@ func TestASnapshotThatKeepsBeginningAgainLosesItsPlaceOnceItHasHadItsTurn(t *tes
 		subs[try.name] = must(w.Seek(w.ctx, sub, 0, true, census))
 		if first := subs[try.thenFirst].Ticket().Rank(); first != min(subs["old"].Ticket().Rank(), subs["young"].Ticket().Rank()) {
 			t.Fatalf("after step %d, %q is not first", step, try.thenFirst)
+		}
+	}
+}
+
+func TestTheFirstCohortLastsUntilItsCreatesPause(t *testing.T) {
+	w := newStillWorld(t)
+	var subs []*Subscription
+	for i, pause := range []time.Duration{0, 3, 3, 3, 9, 1} {
+		w.fake.Advance(pause * time.Second)
+		subs = append(subs, must(w.Create(w.ctx, spec(fmt.Sprint("s", i), 1, span("a", "z")), admission.Census{})))
+	}
+	for i, sub := range subs {
+		if end := w.FirstCohortEnd(); sub.CreateTime.Before(end) != (i < 4) {
+			t.Errorf("%s was created at %v, and the cohort ends at %v", sub.Name, sub.CreateTime, end)
 		}
 	}
 }

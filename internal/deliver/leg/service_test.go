@@ -41,7 +41,7 @@ func (emptyCatalog) TicketLeft(sub *catalog.Subscription) admission.Ticket { ret
 
 func (emptyCatalog) Rivals(admission.Ticket) admission.Rivals { return admission.Rivals{} }
 func (emptyCatalog) All() []*catalog.Subscription             { return nil }
-func (emptyCatalog) FirstCreated() time.Time                  { return time.Time{} }
+func (emptyCatalog) FirstCohortEnd() time.Time                { return time.Time{} }
 
 type wholeCatalog interface {
 	Catalog

@@ -41,7 +41,7 @@ type Feed interface {
 type Catalog interface {
 	All() []*catalog.Subscription
 	Progress(sub *catalog.Subscription) catalog.Progress
-	FirstCreated() time.Time
+	FirstCohortEnd() time.Time
 }
 
 // Starter is safe for concurrent use.

@@ -49,7 +49,7 @@ func (w *world) subscribe(r keys.Range, seconds int) *pullerv1.Leg {
 
 func (w *world) All() []*catalog.Subscription { return w.subs }
 
-func (w *world) FirstCreated() time.Time { return time.Time{} }
+func (w *world) FirstCohortEnd() time.Time { return time.Time{} }
 
 func (w *world) Progress(sub *catalog.Subscription) catalog.Progress {
 	progress := make(catalog.Progress, 1)
@@ -194,14 +194,14 @@ func TestWhoIsEstablished(t *testing.T) {
 		at           position.Position
 		want         bool
 	}{
-		"one of the first":             {createdAfter: time.Second, at: position.Position{TS: ago(100)}, want: true},
+		"one of the first":             {createdAfter: -4 * time.Second, at: position.Position{TS: ago(100)}, want: true},
 		"a later one":                  {createdAfter: time.Minute, at: position.Position{TS: ago(100)}},
 		"one that has had a watermark": {createdAfter: time.Minute, at: position.Position{TS: ago(90)}},
 		"one that has had most":        {createdAfter: time.Minute, at: position.Position{TS: ago(20)}, want: true},
 		"one that is still scanning":   {createdAfter: time.Minute, at: position.Position{TS: ago(1), Unscanned: keys.Set{left}}},
 	} {
 		w := newWorld()
-		sub := &catalog.Subscription{StartTS: ago(100), CreateTime: w.FirstCreated().Add(c.createdAfter)}
+		sub := &catalog.Subscription{StartTS: ago(100), CreateTime: w.FirstCohortEnd().Add(c.createdAfter)}
 		if w.Established(sub, c.at) != c.want {
 			t.Errorf("%s: it is established: %t", name, !c.want)
 		}
