@@ -56,7 +56,7 @@ N is the store's tables, T one subscription's, and S the subscriptions.
 |---|---|---|
 | A minimum while they await their routes | 94 ms | 0.5 µs |
 | A minimum once they are live | 95 ms | 1.4 ms |
-| A count, in the same two states | 88 and 85 ms | 24 and 4.7 ms |
+| A count, in the same two states | 88 and 85 ms | 24 and 19 ms |
 
 ## Options
 
@@ -70,7 +70,7 @@ N is the store's tables, T one subscription's, and S the subscriptions.
 ## What failed, and wrong guesses
 
 - The open bug blamed the definitions alone. With those mended, a million tables **still never started**: 387 s behind, on a machine that was 22% busy. Until it has a route, each table is an entry of the feed's table and so is each gap. Probes and surveys searched those under the feed's mutex, which left none for the registrations that would have ended this.
-- The first cure for the feed was a leaf that remembers which ranges cover it. That serves only live shards, and so missed the start. It is now used only for counts.
+- The first cure for the feed was a leaf that remembers which ranges cover it. That serves only live shards, and so missed the start. It made a count 4.7 ms, and was deleted.
 - Reading the databases first would have spared the clones too. It took a second scan, and a test rightly counts those.
 - Each puller took a table for unfollowed until it had read the definitions. That [lost a safeguard](bugs/restart-forgets-split-tables.md), and drew slices to a puller that was still loading.
 

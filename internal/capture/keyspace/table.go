@@ -39,7 +39,6 @@ type leaf[E any] struct {
 	entries []E
 	span    keys.Range
 	summary Summary
-	cover   cover
 	// counting is the traffic since the last load sample, and counted that of the period before.
 	counting, counted traffic[E]
 }

@@ -59,13 +59,11 @@ func (s *Service) excerpt(ctx context.Context, rules, former []string, from, to 
 				return e, nil
 			}
 			// It may be kept after its follower has forgotten these tables, so it takes no others.
-			s.walk(func() { e.history = *schema.NewHistory(from, e.history.At(from, e.both())) })
+			e.history = *schema.NewHistory(from, e.history.At(from, e.both()))
 		}
-		s.walk(func() {
-			if e = s.longestExcerpt(key, e); e.history.To < k.to {
-				e = s.longestExcerpt(key, e.extended(k))
-			}
-		})
+		if e = s.longestExcerpt(key, e); e.history.To < k.to {
+			e = s.longestExcerpt(key, e.extended(k))
+		}
 	}
 	return e, nil
 }

@@ -79,7 +79,7 @@ func (k *known) selection(rules []string) *selection {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if from := k.history.From; s.last == nil || from < s.last.history.From || from > s.last.history.To {
-		k.follower.service.walk(func() { s.last = newSelection(&k.history, s.scope()) })
+		s.last = newSelection(&k.history, s.scope())
 	}
 	s.last = s.last.following(&k.history)
 	return s.last
@@ -92,11 +92,4 @@ func (k *known) concerning(sub *catalog.Subscription, set keys.Set) (*schema.His
 	}
 	s := k.selection(sub.Tables)
 	return new(s.history.Until(k.history.To)), s.scope
-}
-
-// walk runs a pass that may be over very many tables in its turn. Streams that open together would otherwise take every core from those that run.
-func (s *Service) walk(pass func()) {
-	s.walks <- struct{}{}
-	defer func() { <-s.walks }()
-	pass()
 }

@@ -108,7 +108,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 				importing = k.importing.before(commits)
 			}
 			if sent < first {
-				s.walk(func() { list, highestID = history.List(from, scope), k.highestID })
+				list, highestID = history.List(from, scope), k.highestID
 			}
 		})
 		if cause := context.Cause(ctx); position.IsChanged(cause) {
