@@ -97,4 +97,4 @@ func startPuller(t *testing.T, seed uint64, store *store, subscriptions *acknowl
 	return p
 }
 
-func (*acknowledged) FirstCreated() time.Time { return time.Time{} }
+func (*acknowledged) FirstCohortEnd() time.Time { return time.Time{} }
