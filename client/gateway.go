@@ -89,7 +89,7 @@ func (c *Client) canLeave(ctx context.Context, address string) bool {
 func (c *Client) readThrough(ctx context.Context, address string, request *fairfeedv1.SubscribeRequest, out pipeline.Output, patience time.Duration) (err error) {
 	call, watchdog, cancel := peers.NewWatchdog(ctx, patience)
 	defer cancel()
-	watchdog.Suspect(merge.PingRests*time.Duration(c.probeRestMS.Load())*time.Millisecond, func() bool { return c.canLeave(call, address) })
+	watchdog.Suspect(call, merge.PingRests*time.Duration(c.probeRestMS.Load())*time.Millisecond, func() bool { return c.canLeave(call, address) })
 	var stream fairfeedv1.Fairfeed_SubscribeClient
 	watchdog.Await(func() {
 		stream, err = fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(call, request)

@@ -113,7 +113,9 @@ func TestAMergedStreamLeavesAFrozenPullerWithoutWaitingForHeartbeats(t *testing.
 	api.SetGatewaySilence(time.Hour)
 	defer api.Close()
 	defer frozen.Store("")
-	stream, err := api.Subscribe(t.Context(), "orders", client.Options{Gateway: true})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	stream, err := api.Subscribe(ctx, "orders", client.Options{Gateway: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -32,6 +32,8 @@ const (
 	outrunAfter = 400 * time.Millisecond
 	// With no second copy to race, a leg is compared with the stream's others. Their shards may be a round apart.
 	trailsAfter = 1500 * time.Millisecond
+	// A puller that was left is tried again only once its answers have been sound for provenAfter.
+	provenAfter = 3 * time.Second
 	// A suspected puller gets lastChance to answer a probe once the others have.
 	lastChance = 25 * time.Millisecond
 	// A snapshot moves for roomToMove times the room. Pullers whose links are equally full differ by less.
@@ -157,6 +159,11 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	latest := at()
 	latest.movedForRoom = p.movedForRoom
 	p.race.judge(answers, candidates, current, latest)
+	for i, left := range answers[:current] {
+		if left.ProbeResponse != nil && (!left.Abreast || !left.hearsAsMuch(answers[current])) {
+			p.merger.record.Prolong(candidates[i], provenAfter+2*latest.probeRest)
+		}
+	}
 	p.heldAtPuller = answers[current].ProbeResponse != nil && answers[current].ResolvedTs < tso.Add(latest.progress.TS, trailsAfter)
 	p.insists = insists(answers[0], answers[current], latest, p.insists)
 	best, mustLast := pick(answers, current, latest)

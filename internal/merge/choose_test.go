@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 func TestALostLegIsOpenedAgainThoughNoOtherPullerCouldServeIt(t *testing.T) {
@@ -169,4 +170,36 @@ func TestAGapInAFewShardsDoesNotKeepALegAtASuspectedPuller(t *testing.T) {
 			t.Errorf("with an heir that answers %v, it picked puller %d", heir, got)
 		}
 	}
+}
+
+func TestAStreamKeepsAwayFromAPullerForAsLongAsThatIsUnfit(t *testing.T) {
+	script(t, plenty, 3*writeFor, func(t *testing.T, c *fakeCluster) {
+		c.wantLegsSoon(t, map[string]int{"a": 1})
+		for range 30 { // It hears the store now and then, as when it loses packets.
+			c.set("a", condition{cutOff: true, heldBy: 7})
+			time.Sleep(900 * time.Millisecond)
+			c.set("a", condition{})
+			time.Sleep(300 * time.Millisecond)
+		}
+		c.locked(func() {
+			if c.reads != 2 {
+				t.Errorf("it opened %d legs", c.reads)
+			}
+		})
+		c.wantLegsSoon(t, map[string]int{"a": 1})
+	})
+}
+
+func TestNewKeysBeginAtTheHeirOfAPullerThatTheStreamHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(1)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		m := &merger{Config: Config{Plan: new(pullerv1.Plan), Cluster: c}, ranges: c.ranges}
+		m.record.Leave("a", time.Second)
+		m.recut(ctx, c.layout, keys.Timeline{{Range: keys.Everything, TS: c.startTS}})
+		if m.retire(m.pieces); m.pieces[0].puller != "b" {
+			t.Errorf("they begin at %s", m.pieces[0].puller)
+		}
+	})
 }

@@ -107,6 +107,7 @@ func (m *model) Read(ctx context.Context, puller string, request *pullerv1.ReadR
 	p, sent, told := m.machines[puller], tso.Time(request.Leg.ProgressTs), request.Leg.ProgressTs
 	m.locked(func() { p.legs, m.opened = p.legs+1, m.opened+1 })
 	defer m.locked(func() { p.legs-- })
+	var buffered time.Duration
 	for pause := modelStep; err == nil && wait.Sleep(ctx, pause); {
 		message := &pullerv1.ReadResponse{Established: true}
 		var backlog bool
@@ -129,8 +130,10 @@ func (m *model) Read(ctx context.Context, puller string, request *pullerv1.ReadR
 		if err == nil {
 			err = deliver(message)
 		}
-		if time.Since(began) > 0 && backlog { // the next message is waiting in the socket
-			pause = time.Millisecond
+		if buffered += time.Since(began); backlog && buffered >= modelStep { // the next message is waiting in the socket
+			buffered, pause = buffered-modelStep, time.Millisecond
+		} else if !backlog {
+			buffered = time.Since(began)
 		}
 	}
 	return errUnavailable

@@ -13,20 +13,21 @@ const sameRound = 150 * time.Millisecond
 // race times a leg against the furthest of the other pullers. It compares no clocks, and a transaction holds both back alike.
 type race struct {
 	rival string
-	// goal is the rival's reach at began, which is by the leg's clock.
-	goal  uint64
-	began time.Time
+	// goal is the rival's reach and start the leg's progress at began, which is by the leg's clock.
+	goal, start uint64
+	began       time.Time
 }
 
 // judge marks the answer of a rival that has won, and begins the next race once one is over.
-// A leg that gains on the store is not stalled, so one that only has a backlog stays where it is.
+// That is also so once the leg has gained on the store, so one that only has a backlog or a slow consumer stays where it is.
 func (r *race) judge(answers []answer, candidates []string, current int, at place) {
 	rival := slices.Index(candidates, r.rival)
-	if rival >= 0 && rival != current && tso.Sub(min(r.goal, answers[rival].reach()), at.progress.TS) > sameRound && at.established && !at.scanning {
+	gaining := tso.Sub(at.progress.TS, r.start) > at.clock.Sub(r.began)+maxUsualGap
+	if rival >= 0 && rival != current && !gaining && tso.Sub(min(r.goal, answers[rival].reach()), at.progress.TS) > sameRound && at.established && !at.scanning {
 		answers[rival].outruns = at.stalled && at.clock.Sub(r.began) >= outrunAfter+at.probeRest
 		return
 	}
-	*r = race{began: at.clock}
+	*r = race{start: at.progress.TS, began: at.clock}
 	for i, other := range answers {
 		if i != current && other.reach() > r.goal {
 			r.rival, r.goal = candidates[i], other.reach()

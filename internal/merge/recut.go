@@ -26,6 +26,9 @@ func (m *merger) recut(ctx context.Context, layout *pullerv1.Layout, added keys.
 		} else {
 			p = m.succeed(ranges, parents, added.Clip(ranges.Span()))
 		}
+		if len(parents) == 0 { // New keys cost an heir no more than their owner.
+			p.puller = slice.Pullers[max(slices.IndexFunc(slice.Pullers, func(puller string) bool { return m.record.Handicap(puller) == 0 }), 0)]
+		}
 		p.pullers.Store(&slice.Pullers)
 		pieces = append(pieces, p)
 	}

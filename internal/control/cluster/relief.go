@@ -15,6 +15,8 @@ import (
 const (
 	// A recut is weighed once a puller has been strained at strainedChecks more checks than it has not.
 	strainedChecks = 3
+	// A puller that returns from a pause has wakingChecks to catch up.
+	wakingChecks = 10
 	// A check at which only bulk work waits counts for so much. By then it has found out whether a hiccup passed for the limit.
 	tightWeight = 0.25
 	// One at which a puller is slow, but no later than at the last, counts for so much. By then its readers have tried it again.

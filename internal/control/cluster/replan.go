@@ -22,6 +22,7 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 	}
 	if len(p.excused) > 0 {
 		c.drift = layout.Drift{}
+		c.strain.settling, c.strain.givers = wakingChecks, p.excused
 		return
 	}
 	if len(p.next.seats) == 0 {

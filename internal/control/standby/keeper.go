@@ -40,6 +40,8 @@ const (
 	processorPatience, lateWeight = 10 * time.Second, 10
 	// Whatever is short, they go once the puller has been late for behindPatience with no gain.
 	behindPatience = 1500 * time.Millisecond
+	// No shortage makes the delay rise by pauseAfter in one Tick, so the process was paused. It is then late and busy for wakingFor, as in a recovery.
+	pauseAfter, wakingFor = time.Second, 10 * time.Second
 )
 
 // pathFromStore is short somewhere beyond the puller's own link. machine stands for a shortage that shows only in late changes.
@@ -90,7 +92,7 @@ type Keeper struct {
 	measuredLimit float64
 	fullAt        time.Duration
 	// delay is a running mean of the puller's.
-	delay time.Duration
+	delay, lastDelay, wakingUntil time.Duration
 	// otherBytes is the live traffic that is not the feed's, such as that of the streams which it merges.
 	otherBytes float64
 	// traffic is a running mean of that of both copies, as long as the one of a reading's bytes.
@@ -129,16 +131,21 @@ func (k *Keeper) Step(r Reading) {
 	if r.ReadsBegan {
 		bulkWeight = beganWeight
 	}
-	if r.Late && !r.Recovering {
+	if r.Delay > k.lastDelay+pauseAfter {
+		k.wakingUntil = k.now + wakingFor
+	}
+	k.lastDelay = r.Delay
+	waking := k.now < k.wakingUntil
+	if r.Late && !r.Recovering && !waking {
 		weight = lateWeight
 	}
 	linkFull := k.linkWait.reaches(bulkPatience, r.BulkWaitsForLink, bulkWeight) || r.LinkFull
 	pathFull := k.pathWait.reaches(bulkPatience, r.BulkWaitsForPath, 1) || r.PathFull
 	processorsFull := k.processorsFull.reaches(processorPatience, r.ProcessorsFull, weight)
 	outboundFull := k.outboundWait.reaches(bulkPatience, r.OutboundShare > linkShare, bulkWeight) || r.OutboundFull
-	// A puller that catches up after a pause has room, and one that is no later than the others may only have a slow store.
+	// A puller that gains has room, and one that is no later than the others may only have a slow store.
 	late := r.Delay > health.Margin
-	behind := k.behind.reaches(behindPatience, late && r.Delay >= k.delay*9/10 && (r.Slow || r.Queued), 1)
+	behind := k.behind.reaches(behindPatience, late && !waking && r.Delay >= k.delay*9/10 && (r.Slow || r.Queued), 1)
 	k.measure(r, linkFull)
 
 	width := k.bytesPerTraffic(r)

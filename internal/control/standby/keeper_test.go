@@ -136,6 +136,14 @@ func TestAPullerThatCatchesUpOrHasASlowStoreKeepsItsCopies(t *testing.T) {
 	m.expectAfter(delay, 10)
 }
 
+func TestAPauseCostsNoCopy(t *testing.T) {
+	m := newModel(t, 1e6)
+	m.run(time.Second)
+	delay := 12 * time.Second // It grows until the nodes' streams are open again.
+	m.trouble = func(r *Reading) { delay += Tick; r.Delay, r.Slow, r.Late, r.ProcessorsFull = delay, true, true, true }
+	m.expectAfter(7*time.Second, 10)
+}
+
 func TestCopiesAreAdmittedByFreeProcessorsOnceThePullerIsFresh(t *testing.T) {
 	// A slice takes a twentieth of what the first copy does with its streams.
 	for firstCores, want := range map[float64]int{0.3: 10, 0.63: 5, 0.85: 0} {
