@@ -81,6 +81,7 @@ func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeR
 }
 
 // canLeave reports whether a stream should leave a puller that has not answered a ping, since the next one does.
+// ctx must not be the watched call's, or the watch would follow this ping.
 func (c *Client) canLeave(ctx context.Context, address string) bool {
 	next := c.conn.after(address)
 	return next != address && c.left.Handicap(next) == 0 && c.conn.pool.Ping(ctx, next, pingLimit)
@@ -89,7 +90,7 @@ func (c *Client) canLeave(ctx context.Context, address string) bool {
 func (c *Client) readThrough(ctx context.Context, address string, request *fairfeedv1.SubscribeRequest, out pipeline.Output, patience time.Duration) (err error) {
 	call, watchdog, cancel := peers.NewWatchdog(ctx, patience)
 	defer cancel()
-	watchdog.Suspect(call, merge.PingRests*time.Duration(c.probeRestMS.Load())*time.Millisecond, func() bool { return c.canLeave(call, address) })
+	watchdog.Suspect(call, merge.PingRests*time.Duration(c.probeRestMS.Load())*time.Millisecond, func() bool { return c.canLeave(ctx, address) })
 	var stream fairfeedv1.Fairfeed_SubscribeClient
 	watchdog.Await(func() {
 		stream, err = fairfeedv1.NewFairfeedClient(c.conn.pool.Conn(address)).Subscribe(call, request)
