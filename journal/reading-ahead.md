@@ -51,3 +51,22 @@ Holding only that table's rows would break batches, sinks and consumers that wer
 
 So a consumer must ask for that, with `order_by_table`. The puller then lists the altered tables in place of stopping at the first, and their rows wait in a sorter of their own. A DDL that brings a snapshot still starts all pieces again, so rows that have passed it are rewound.
 One sorter would not do: a row that is put back lands behind its key's later rows. And the list is of tables, not of physical ids, since a truncation and a later DDL of the new id can both be unresolved.
+
+## Results
+
+Each is one run. The first four are of [typed-latency.yaml](scenarios/typed-latency.yaml) and variants of it, on four cores that the store and the consumers shared. The last two are of `larkspur-tables.yaml` on 32.
+
+| The stream's own tables have | Order | Commit to receipt, p99 | Lag p99 |
+|---|---|---|---|
+| No DDL, beside 100 a second on others | Default | 76 ms | 1.06 s |
+| 20 DDLs a second | Default | **1.03 s** | |
+| 5 and 100 a second | By table | 46 and 84 ms | |
+| 100 a second, on tables that take much of the writes | By table | **0.54 s** | |
+| Three DDLs in all | Default | **0.74 s** | **1.55 s** |
+| The same | By table | 83 ms | **1.85 s** |
+
+**Lag misses its goal of 1.5 s.** Samples taken every five seconds of the last run were 1.0 to 1.3 s, so the excess is in short peaks.
+At a tenth of the size an added column, an added partition and changes of leaders made none. A truncation made one of 1.4 s, in the stream that follows that table, and none on 1,800 shards.
+It starts all of the stream's pieces again, and the new id's shards are registered only once the DDL has resolved. Following them from the unresolved definition is the next thing to try.
+
+A cluster mixed with the release was not run. An older puller ignores the new fields, and its streams' rows then wait as before.

@@ -50,3 +50,7 @@ PD needs a few of its heartbeats, a minute apart, to list a shard. The stand-in 
 ## Copies
 
 The feed's frames are now read where they lie, as pages' were, in reads of up to 256 KiB. A lock's buffer is reused whatever its size, where any over 4 KiB was allocated and zeroed.
+
+A filter now makes less garbage, and a part skips its filter for shards that are wholly its own. The puller of `wide-slice.yaml` took 9.45 and 9.49 s of CPU before, and 8.78 and 8.28 s after.
+
+At full size the scenario [still does not start](bugs/hot-range-never-starts.md).
