@@ -1,1 +1,76 @@
 # Work goes where it is fresher
+
+## The problem
+
+Two faults had one cause: work moved by symptoms, and not by what a move would gain.
+
+- **It left when it should have stayed.** In a burst, readers fled a quiet owner to an heir that was as busy, and pinned its second copies. [Lag never fell again](bugs/burst-never-recovers.md).
+- **It stayed when it should have left.** A puller that still advanced kept its streams however late it was, and kept its keys unless it called itself over capacity. [That was worse than its death](bugs/slow-puller-keeps-its-keys.md).
+
+## The rule
+
+Judge by the outcome, against the alternative, with a margin. [cluster.md](../docs/internals/cluster.md#health) and [delivery.md](../docs/internals/delivery.md#choosing-a-puller) have the figures.
+
+| Work | The outcome | The alternative | What keeps it from flapping |
+|---|---|---|---|
+| A leg | How long it waits for a resolved timestamp | Another copy already had that one | A puller that was left is passed over for 10, 30, 90 s and so on |
+| A late heir's guests | Its own delay | The owner's, by heartbeat | The owner must be twice as late to be left |
+| A merged stream | It is 1.5 s later than at its best | Its puller is slow, or its path is | The same growing hold |
+| Slices | A puller's delay, or its readers' verdicts | Some puller is fresh | Three checks if it grows, twenty if not. Shares are stored |
+| Second copies | The CPU that is free, and the delay | Having none | Two minutes' rest, as before |
+
+Two models were the oracles. `merge/placement_test.go` runs the real merge against pullers with capacities, paths and lost packets. `cluster/capacity_test.go` runs relief against pullers that have fewer cores than they claim.
+In both, one slow puller must be left within a bounded number of moves, and nothing may move if all are slow, a transaction is open or the consumer is slow.
+
+## Each step alone
+
+Three pullers and up to 24,000 shards, on five cores of a busy machine. Each figure is one run's lag p99, or the longest lag where it says so.
+
+| One puller of three | `db71d80d` | The race alone | And verdicts, relief and shedding |
+|---|---|---|---|
+| Has a thin path | 25.9 s | 1.0 s | Not run again |
+| The same, with no second copies | Not run | Cannot help | 1.0 s, after a peak of 4.8 |
+| Loses 20% of its packets | 7.3 s | 5.6 s. Go consumers 2.3 at most | 2.2 s |
+| Has 40% of its CPU in a scan | 35 s. Go consumers 16 at most | 17 s. Go consumers 4.4 at most | 4.8 and 2.7 s. Go consumers 1.8 and 2.6 at most |
+| Is a drain's weak heir | 23 s | Not run | 1.0 s |
+
+With the race alone, what remained was the consumers whose stream the slow puller merged.
+
+At a tenth of `hot-range.yaml`, on raw keys, the layout followed three jumps after 6.3, 12.7 and 4.9 s. It had needed seven checks 5 s apart, and could not cut among 256 shards.
+In the second jump the hot shards probably lay in two slices already. `slow-takeover.yaml` had a longest lag of 1.4 s.
+
+## At full size
+
+Each run had 32 cores to itself. The scenarios of `scenarios/slow` were cut to 85 s, with the fault from 25 to 80 s, so their p99 is close to their peak. `zone-lost.yaml` was cut to 150 s.
+
+FULLSIZE
+
+## Why `pullers-fail` opened 56,000 feeds
+
+They were reads of history, one for each shard of a slice and a third. The puller that woke from its pause was late and busy for some seconds, and so gave up its second copies for two minutes.
+The partition and the kill that followed then found heirs that were not ready, which is also where the Go consumers' lag of over 3 s came from. With no copy that reached back to its start, the newcomer read those shards' changes from the store.
+We traced that in one run of the new rule. The release gave copies up by its CPU alone, and we infer that it did so in two runs of three. A pause now counts as a recovery.
+
+## What failed, and wrong guesses
+
+| We thought | What happened |
+|---|---|
+| A starved puller reads the store late, so its own delay is its health | At 40% it read on time, while its legs and probes starved. Only readers can tell, so they report in their probes |
+| The median delay of the nodes that are sending would do | Behind full links the nodes fell silent and left the median, which read under 1 s at a lag of 40. Silent nodes now count |
+| Half as many verdicts as open legs is a majority | Three snapshots that went back to a woken puller, and left again, made it slow with no leg open. It lost its slices. Readers that wait to return now count too, and a woken puller must be fresh for a second |
+| A hold that runs out ends the verdict | A lossy puller was never fit to return to, and so was never tried, blamed or relieved. A new table then landed on it, for 7 s of lag. Unsound answers now prolong the hold |
+| Any later timestamp at the other copy wins a race | Two pullers show one round up to 50 ms apart, so legs of hot shards moved at a lag of 0.9 s. It takes 150 ms now |
+| A race may last until it is decided | A slow consumer's little waits added up over a minute. The model found that. A leg that gains begins a new race |
+| A puller's reported cores are its limit, once it is calm | Two weak pullers handed keys back and forth 120 times in the model. What a puller has shown now stands until five calm minutes have passed |
+| A merged stream that waits for the network should try another puller | Behind full links all were sent away for nothing, and so was a consumer whose own link was full |
+| The race would replace the news of a lost node, and the comparison of unheard nodes | The race takes 0.9 s or more, where that news takes 0.15. And an heir with no copy has nothing to race with. Both stay |
+
+What did go is the count of quick moves, the longer rests and the longer patience of a crowded puller, and the rule that a copy which is read is kept. The product grew by about a thousand lines.
+
+## Left to try
+
+- A plain consumer of a frozen puller waits for its own time limit, since nothing can reach it. `fairfeed gateway` and the Go client leave after one ping.
+- A merged stream leaves a starved puller 2 to 4 s late, since that puller must end it. A check at its start could refuse it sooner.
+- A reader that is behind its own thin link tries each copy, about five times a leg in 150 s.
+- A share comes back by a third every five minutes, so a puller that was slow for half a minute carries less for up to 40.
+- A preference for the reader's zone fits in two places: the order of `candidates`, and a standing handicap in `answer.reach`.
