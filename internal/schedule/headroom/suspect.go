@@ -1,13 +1,19 @@
 package headroom
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
-// A sound network loses far less than lossy of its packets.
-const lossy = 0.02
+// A sound network loses far less than lossy of its packets. A thin path shows only while streams try it, which is at least once in pathMemory.
+const lossy, pathMemory = 0.02, 6 * time.Minute
 
 // Suspect says in a few words what is most likely to make the puller slow, or returns "". It decides nothing.
 func (g *Governor) Suspect() string {
-	loss, path := g.config.Sockets.trouble()
+	s := g.config.Sockets
+	s.mu.Lock()
+	loss, host, waitedAt := s.resent/max(s.packets, 100), s.slowHost, s.slowAt
+	s.mu.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, r := range []*resource{&g.processors, &g.inbound, &g.outbound} {
@@ -20,20 +26,10 @@ func (g *Governor) Suspect() string {
 		return fmt.Sprintf("it has to send %.0f%% of its packets again", 100*loss)
 	case g.processors.scarce():
 		return "it has lately waited for its CPU"
-	case path != "":
-		return "its connections to " + path + " carry too little"
+	case time.Since(waitedAt) < pathMemory:
+		return "its connections to " + host + " have lately carried too little"
+	case time.Since(g.feeds.gaveWay) < pathMemory:
+		return "its connections from the store have lately carried too little"
 	}
 	return ""
-}
-
-// trouble returns the share of packets that were lately sent again, and a host to which changes wait for the network, or "".
-func (s *Sockets) trouble() (loss float64, host string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, socket := range s.open {
-		if socket.path.state != pathClear {
-			host = socket.remote.IP.String()
-		}
-	}
-	return s.resent / max(s.packets, 100), host
 }
