@@ -43,7 +43,16 @@ In the second jump the hot shards probably lay in two slices already. `slow-take
 
 Each run had 32 cores to itself. The scenarios of `scenarios/slow` were cut to 85 s, with the fault from 25 to 80 s, so their p99 is close to their peak. `zone-lost.yaml` was cut to 150 s.
 
-FULLSIZE
+| Scenario | Build | Lag p99 | Go consumers' longest lag | Also |
+|---|---|---|---|---|
+| `starved-puller`, 40% | `b2988927` | 3.2 s | 2.7 s | It was 21.6 s and rising. Its slices moved after 4 s |
+| The same, 25% | The same | 4.6 s | 2.6 s | A plain consumer of that puller reached **5.2 s** |
+| `thin-path` | The same | 3.2 s | 2.9 s | Legs left one by one, since each that went relieved the others |
+| `lossy-puller`, 20% | The same | **6.3 s** | **7.0 s** | Only at two DDLs, whose new keys began at that puller |
+| `pullers-fail` | The same | 3.8 s | 4.9 s | Go consumers' p99 was **3.4 s**, with 57,677 feeds |
+| `zone-lost` | The same | | 4.6 s, as the zone woke | Fresh 12 s after the election |
+
+No run of a slow puller met the goal of 2.5 s. The peak is nearly always that of a plain consumer whose stream the slow puller merged.
 
 ## Why `pullers-fail` opened 56,000 feeds
 

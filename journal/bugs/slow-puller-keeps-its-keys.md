@@ -17,6 +17,8 @@ Behind a thin path, a subscription was "sending the last 21s of changes, which t
 **Cause.** This is from the code and the logs, and no fix has proved it. A stream does not leave a puller that is late but still advances.
 Its keys move only after three checks that say "over capacity", each with an answer from every owner within a second, and the slow puller often misses those.
 
-**Open.** No fix has been tried. Left to try: moving streams and keys by how late a puller is beside its heir, whatever the cause.
+**Mostly fixed.** Streams, keys and merged streams now [go where they are fresher](../placement.md), and the statuses name the slow puller. That page has every run.
+
+**Open.** A plain consumer whose stream a puller with a quarter of its CPU merged reached 5.2 s before it was sent away. With a fifth of the packets lost, new tables took lag to 7 s, and the fix for that has not been played at full size.
 
 **Scenario.** `scenarios/slow/starved-puller.yaml`, and `scenarios/slow/lossy-puller.yaml` with its `share` raised to 0.2. No test asserts a speed.

@@ -48,6 +48,8 @@ Threads of the nodes that had never frozen, of the pullers and of the consumers 
 **So the promise failed in two runs of eight.** The cause that we measured is the shared machine. Nothing that was built was aimed at this peak.
 The alternating runs show no regression.
 
+With [placement by freshness](../placement.md#at-full-size), one run that was cut to 150 s was fresh 12 s after the election, and reached 4.6 s as the zone woke. Nothing in it was aimed at the order of recoveries.
+
 **Open.** Left to try:
 
 - A shard could keep its registration until it has a slot for the next, when many are regrouped at once.
