@@ -69,4 +69,4 @@ Each is one run. The first four are of [typed-latency.yaml](scenarios/typed-late
 At a tenth of the size an added column, an added partition and changes of leaders made none. A truncation made one of 1.4 s, in the stream that follows that table, and none on 1,800 shards.
 It starts all of the stream's pieces again, and the new id's shards are registered only once the DDL has resolved. Following them from the unresolved definition is the next thing to try.
 
-A cluster mixed with the release was not run. An older puller ignores the new fields, and its streams' rows then wait as before.
+With one puller of the release beside a new one, and two DDLs a second on the streams' own tables, all 2.5 million rows were right in each order, in one run each. Rows then wait as before: 1.05 and 0.86 s.
