@@ -50,8 +50,9 @@ func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func
 		}
 		lag := time.Since(tso.Time(watermark))
 		leastLag = min(leastLag, lag)
-		if lost := lag - leastLag; lost < shedAfter {
-			alarm.Reset(shedAfter - lost)
+		// One that has never been fresh here may have just been sent away. Each move repeats rows, so it is given longer.
+		if left := shedAfter + min(2*max(leastLag-shedAfter, 0), 4*shedAfter) - (lag - leastLag); left > 0 {
+			alarm.Reset(left)
 		}
 	}, func() { end(nil); alarm.Stop() }
 }

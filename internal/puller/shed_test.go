@@ -47,3 +47,17 @@ func TestAMergedStreamIsSentAwayOnlyIfItIsLateAndAnotherPullerWouldDoBetter(t *t
 		})
 	}
 }
+
+func TestAStreamThatOpensLateIsGivenLongerBeforeItIsSentAwayAgain(t *testing.T) {
+	for lag, want := range map[time.Duration]time.Duration{time.Second: shedAfter, 2 * shedAfter: 3 * shedAfter, time.Hour: 5 * shedAfter} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := &shedder{logger: slog.New(slog.DiscardHandler)}, time.Now()
+			ctx, sent, stop := s.watch(t.Context(), &pullerv1.Reader{Session: 1}, func() string { return "its path is slow" })
+			defer stop()
+			sent(tso.FromTime(began.Add(-lag)))
+			if <-ctx.Done(); time.Since(began) != want {
+				t.Errorf("with a lag of %v it was sent away after %v", lag, time.Since(began))
+			}
+		})
+	}
+}

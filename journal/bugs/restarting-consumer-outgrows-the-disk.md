@@ -44,6 +44,16 @@ The table has the model's lag in seconds after three minutes, before and with th
 The expected failure, which has lives of 45, still lost ground. And the shortest lives now lost it where refills alone had gained, probably because a stride that fails wastes its refill too.
 Left to try: have a refill that overflows keep only keys and timestamps, as [a hot key's list](../reading-history-once.md#under-api-v2) does. That multiplies K by the ratio of a row to its key, and costs a read for each change.
 
+**Other ways round the arithmetic** were worked through, and none was built:
+
+| Idea | Why it does not close this |
+|---|---|
+| Keep a full refill's last buffers in memory | It would pass the model, whose disk is 16 KiB, and add a few MB to real disks of gigabytes |
+| Several reads at once, each for a later life | They share R, and each still needs room for its result |
+| Only keys and timestamps | K grows 5 to 8 times for ordinary rows, but a call for each change is slower than such rows are written |
+
+Counting every read against the CPU has lowered R on a busy puller, and [gathering](../those-behind.md) has raised it for consumers that return together.
+
 A hot key, as in seed 7222, is now [read only as far as it is wanted](../reading-history-once.md#a-hot-key), so the arithmetic is left for debts that are spread over many keys. The code calls a stride's length the consumer's *reach*.
 
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.

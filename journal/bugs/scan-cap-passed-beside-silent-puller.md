@@ -13,4 +13,12 @@
 **Open.** Three excesses are left: reads that a silent puller still runs after 4 s, those 10 s if a firewall resets connections, and the share of one that has lost etcd as well.
 The others cannot tell a puller that froze with reads at a node from one whose machine is gone, and no node says what it is running. To count those reads for ever would stop every snapshot on a node whose slots a lost machine held.
 
+**Why it must stay.** Take a puller that holds all of a node's slots and falls silent. If it froze, its reads may still run; if its machine is gone, they may have ended. The others see the same in both cases.
+So any rule either lends those slots after some time, and may pass the cap, or never does, and stops that node's recoveries for good. Only the node could end that, and TiKV lets no client list or cancel another's reads.
+
+| Considered | Why not |
+|---|---|
+| A deadline on every read, with slots lent again only after it | A catch-up has no bound on its length. A page's would have to be its patience of 30 s, for which a failover's pages and history would stand still |
+| Have the silent puller cancel its own reads | A frozen one cannot, and one that is cut off from the node cannot reach it |
+
 **Tests.** `slots.TestAHomeThatIsCutOffForGoodLendsOnlyItsShare` and `TestAPullerThatSeemsDeadAndStaysAMemberHasItsShareKept`. `TestTheCapCountsTheLongReadsOfASilentPuller` is expected to fail.
