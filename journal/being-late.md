@@ -73,6 +73,7 @@ A window that holds could send heavier catch-ups than it was sized for. The work
 | Registrations that queue as ranges | In full-size starts the router took 5 to 8% of the pullers' CPU, and tickets under half of that. Writing single registrations took 17%. A start of 400,000 shards ran at the bound on wakes |
 | Reading a node that has many catch-ups only once a tick, and resting between writes | Writing fell from 17.9% to 16.5%, in one run of two million shards |
 | Probes and statuses from a summary | Nothing holds the feed's mutex for long, and with turns at most one reader for each processor waits for it |
+| Deleting the longer rests of a [crowded](crowding.md) puller | Without them `scenarios/scan-then-overload.yaml` in this folder was fresh 45 s after its puller was killed, and with them not yet, in one run each. But they now serve a full link too, which was not tried without them |
 | Cutting large blocks into several | With turns a block is cut at 2 MiB or at the next tick |
 | Fast paths for decoding a change | They saved under 20 ns a delivery, and the benchmark's noise was as much |
 | Running on fewer processors while the load is light | A prototype saved a tenth. But the governor, the second copies and the turns all measure against the number of processors |

@@ -29,6 +29,8 @@ On 32 idle cores, `1ed88b17` later passed the full size with a p99 of 2.1 s, and
 **Open.** The peaks that are left come with collections of the heap. Each takes about a second on one core, and twice in one run a second began as soon as the first had ended. `collectGarbage` probably asked for one while the runtime's own was under way.
 At full size all three pullers still gave up their second copies.
 
+Since [readers take turns](../being-late.md), only [a third of it](../scenarios/scan-then-overload.yaml) has been played, twice, on six cores beside a test suite. The longest lag during the scan was 3.2 and 3.5 s until a node died, though the writes doubled meanwhile. The full size was not run.
+
 **Test.** `TestAScanOfTinyShardsIsHeldToWhatTheProcessorsCanSpare` in `internal/schedule/headroom`, and `fairfeed-lab run scenarios/known/scan-stalls-quiet-shards.yaml`.
 
 **Scenario.** `scenarios/known/scan-stalls-quiet-shards.yaml`. No small test can show this, since it takes processors that are really full, and a large heap.

@@ -27,7 +27,19 @@ What we saw in the runs that stayed behind:
 
 **Partly fixed.** An inspection stops once its caller has gone. `puller.TestAnInspectionStopsWhenItsCallerHasGone` holds that; what it gains alone was not measured.
 
-**Open.** The limit on probes was dropped. It brought no recovery, and the one run of [a lost zone](slow-recovery-from-lost-zone.md#whole-runs-on-an-idle-machine) that had it failed. So did a later one without it.
-Left to try: heartbeats that do not wait for the feed, in a run that does fall behind; and a status that gives a puller's headroom without asking its feed.
+The limit on probes was dropped. It brought no recovery, and the one run of [a lost zone](slow-recovery-from-lost-zone.md#whole-runs-on-an-idle-machine) that had it failed. So did a later one without it.
+
+**The loops above are [gone](../being-late.md).** These starts had 32 EPYC cores, of which the pullers had 12 to themselves.
+
+| Build | Scenario | The host withheld | Result |
+|---|---|---|---|
+| With turns | `threefold` | Under 1% | Not started in 110 s |
+| With turns | `extremes/two-million-shards` | Under 1% | Not started in 70 s |
+| And fewer blocks, and windows that hold | `threefold` | **About a quarter** | Not started in 65 s. One puller had 416,000 of 554,000 shards live at 29 s, and 516,000 at 63 s |
+| The same | `extremes/two-million-shards` | **About a quarter** | That puller's shards were all live at 43 s, but a consumer was still reading history at 65 s |
+
+In the last, second copies were looked up before keys that streams awaited, which is mended. Slices also moved during the start, and a newcomer then has to read from the store what its new owner lacks. That was not traced.
+
+**Open.** Readers have since learnt to yield by their work, which more than halved a small start. No quiet machine has played either scenario since.
 
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.
