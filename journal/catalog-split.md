@@ -70,3 +70,10 @@ No time passes within a call in a bubble, so no heartbeat would race with one. T
 | The sink and the content change in separate runs | In either order, one destination could get rows that were meant only for the other |
 | A preview only connects to a destination | The usual check creates topics and tables. So it cannot tell whether a new URI is another destination, and always asks |
 | After the answer, it plans again and compares | An operator may take minutes, and a key that was added meanwhile would be removed unseen |
+
+## Checks afterwards, at `c3e279ca`
+
+The history check passed all 39 new seeds that it finished on a busy shared machine: 22 from 66101, and 17 from 66001 with `--extras edits,restores,etcd,batches,sinks`. Issue 66 asks for 100.
+
+A throwaway script, by one who had not written those sinks, compared Redis's `set=` and `del=` and a webhook's reader with MySQL. It drew DDLs, seeks, changes, imports, kills and pauses of the sinks' runners, and old or empty Redis servers.
+In 8 seeds all 975 comparisons agreed, and it caught three planted faults. Its first version once sought back and then forward, which skips changes by design. That seed passed once it sought only back. It had no `transactions=true`, raw keys or tables without a key.
