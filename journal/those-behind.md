@@ -23,8 +23,10 @@ Counting reads would have made catching up slow, since the gate took about ten s
 |---|---|---|---|
 | `db71d80d` | 6.9 s | **5.8 s** | **13 s** |
 | All five changes; the host withheld 8% | 5.0 s | 3.9 s | **35 s** |
+| The same, with the later work on lateness and placement | 4.8 s | 3.7 s | **41 s** |
 
-The others' longest lag is the takeover of 83,000 shards on one core. From the return on, their p99 was 1.26 s in both.
+The others' longest lag is the takeover of 83,000 shards on one core. From the return on, their p99 was 1.26 to 1.40 s in all three.
+`laggards-together.yaml` was live at 37.5 s, against 39.0 s on `db71d80d`. `starvation.yaml` passed, with a longest wait of 182 s. The full size was not played.
 
 **This is a trade.** A catch-up that comes with a registration costs nothing more for a quiet shard, while a read of history costs about 180 µs for each. So the old rule did less work in all, and put it in front of the fresh.
 Its harm grows with the rate and with the absence, and the new rule's cost only with the shards. With a second copy that is older than the absence, neither applies.

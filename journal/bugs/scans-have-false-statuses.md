@@ -19,6 +19,7 @@
 | The slots that pages get | All | Those that polls, registrations and history leave, by the lesser of their means over 3 and 30 s. So a cold start announces no pacing |
 
 `scenarios/cases/forecast-after-lost-nodes.yaml` was 11.6 s off, and is 0.29 s off. `scan-status.yaml` is 0.04 and 0.12 s off, as before. Each is one run.
+The last of 24 snapshots in line for one node, beside polls, was at most 14 s off a minute or two ahead.
 
 | Rejected | Why |
 |---|---|

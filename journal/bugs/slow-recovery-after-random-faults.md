@@ -21,6 +21,7 @@ Left to try: up to 4.5 s pass before a late newcomer's pages begin, and those ei
 | 7411 | `65908855` | A second, small cluster, and at the end a build | 0.4 s | 17.1 s | 282 s, which is 6.6 s past its deadline |
 | 2893 | `238f3255` | Small clusters, then builds and tests | 2.2 s | **44.6 s** | 244 s |
 | 2893 | Just before `c5cac362` | Nothing | 0.5 s | 19.1 s | 256 s |
+| 2893 | With [those behind giving way](../those-behind.md) | Five cores, beside a run of all tests | 0.3 s | 15.7 s | 229 s |
 
 The scan's floor was 101 s. The 17.1 s were two nodes isolated 8 s apart, and then a cut between the consumer and its gateway.
 In seed 2893 a node died, and placement a second later, for 6 s. Then one puller froze and was cut off, until 17 s after the first fault.

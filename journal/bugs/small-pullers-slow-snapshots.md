@@ -50,4 +50,6 @@ With the usual load of a shared machine, a later run of that seed on `1ed88b17` 
 **The scenario** has the same shortage with no random faults: one node is left, and 24 snapshots of 480 shards need 121 s of its two slots. They began from 10 s on, and the last was live at **153 s.** With twelve slots it was live at 34 s.
 In both runs every row was right, the standing subscription's lag p99 was under 0.5 s, and every wait had a true reason. Its history is held long enough, so it does not show snapshots that are outlived; seed 70024 does.
 
+With [those behind giving way](../those-behind.md) the last was live at 158 s, since the slots are the limit. Its forecast, a minute or two ahead, was at most 14 s off.
+
 **Scenario.** `scenarios/known/small-pullers-slow-snapshots.yaml`. No small test can show this, since it is the real time that too few slots take.
