@@ -5,7 +5,7 @@ STAMP = -X github.com/fairfeed/fairfeed/internal/base/version.release=$(VERSION)
 RELEASE = fairfeed-$(VERSION)-$(PLATFORM)
 GO_TEST = GOGC=400 go test -exec 'env -u GOGC' -count=1 -timeout 20m -vet=off
 # Whole scenarios, long seeds and memory peaks.
-LONG = ^Test(QuickScenarios|PromisesHoldThroughFaults|SmallPullersHaveToShed|MemoryLimitHolds|ARowOfAThirdOfTheMemoryLimit|.*Random(SQL|DDL))
+LONG = ^Test(QuickScenarios|PromisesHoldThroughFaults|SmallPullersHaveToShed|MemoryLimitHolds|ARowOfOverAThirdOfTheMemoryLimit|.*Random(SQL|DDL))
 
 # Debug information is an eighth of a first build, and only debuggers use it. Tests and the demo share what they compile.
 build test test-faults: export GOFLAGS := $(shell go env GOFLAGS) -gcflags=all=-dwarf=false -ldflags=-s

@@ -98,7 +98,8 @@ func awaitRows(ctx context.Context, address string, keys int, atCheckpoint func(
 	}
 }
 
-func TestARowOfAThirdOfTheMemoryLimitFits(t *testing.T) {
+// A third of the limit peaks on either side of it, so the row is a little larger.
+func TestARowOfOverAThirdOfTheMemoryLimitFits(t *testing.T) {
 	const limitMiB = 128
 	store := newLab(t)
 	sh := store.shell(t)
@@ -107,7 +108,7 @@ func TestARowOfAThirdOfTheMemoryLimitFits(t *testing.T) {
 	sh.ok(`fairfeed subscription create big --prefix a --snapshot=no`)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	_, err := writer.Put(ctx, store.pd, []byte("a"), bytes.Repeat([]byte("v"), limitMiB<<20/3))
+	_, err := writer.Put(ctx, store.pd, []byte("a"), bytes.Repeat([]byte("v"), limitMiB<<20*2/5))
 	check(t, err)
 	check(t, awaitRows(ctx, servingLine.FindStringSubmatch(puller.stderr.String())[1], 1, func() {}))
 	var wrong error

@@ -37,7 +37,7 @@ The code from before these fixes passed once there, and broke `delivered` once, 
 **Open** Limits under 256 MiB keep the shares that 128 MiB had, and large rows pass them. Some stages hold a row two or three times. At 256 MiB one of 43 MiB peaks at 187, and one of 85 MiB at 307. Only a store whose own limit has been raised takes such rows, and a snapshot refuses those of over 64 MiB.
 The feed could refuse them too, but that would stop their shard for every subscription, where today it is served. That was not built.
 
-**Tests** `memory.TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas` and `tikv.TestALargePageOrMessageOfHistoryWaitsForASweep`. The scenario judges the peak itself, and is too slow for every build. `TestARowOfAThirdOfTheMemoryLimitFits` is expected to fail.
+**Tests** `memory.TestAClosedConnectionLetsGoOfTheMessagesThatGRPCStillHas` and `tikv.TestALargePageOrMessageOfHistoryWaitsForASweep`. The scenario judges the peak itself, and is too slow for every build. `TestARowOfOverAThirdOfTheMemoryLimitFits` is expected to fail.
 
 Two other causes grew with the number of nodes: [the feed kept each node's last message](each-node-keeps-a-large-message.md), and [reads of history did not count theirs](history-reads-hold-uncounted-messages.md).
 
@@ -55,7 +55,7 @@ Another held three copies of 5 MiB, one of them made by a filter of changes. So 
 The two steps that were [tried for large transactions](large-transactions-pass-small-memory.md) took transactions of three 5 MB rows from 125 to 119, and left seed 4 at 138. Each is one run.
 Left to try: have the log give its share to the disk while the heap is short. That would free at most 22 MiB, which is too little for the worst of these.
 
-Since [the code gives way](small-rows-pass-128-mib.md), seed 41072 peaks at 118 MiB. The scenario, at 128 MiB and with four cores, still peaks at 166 and 155, and the second of those runs, which was being profiled, did not drain.
+Since [the code gives way](small-rows-pass-128-mib.md), seed 41072 peaks at 118 MiB. A row of a third of 128 MiB peaked at 127 to 132 in ten runs, so its test now has two fifths. The scenario, at 128 MiB and with four cores, still peaks at 166 and 155, and the second of those runs, which was being profiled, did not drain.
 Its heap then held about ten rows of 6 MB: four in pages of history, two in the log, and one each in a lock, a relay, a snapshot's page and a refill's read. Each stage lets one in when its share is full.
 Keeping so small a limit needs one count of such rows for all stages, with an order among them that cannot deadlock. That was not built.
 
