@@ -557,3 +557,11 @@ For that the history check's DDLs had to become TiDB's: a version raised in a tr
 
 Readers of events were also tried in 16 random runs, with partitions changing in mid-snapshot, one to three parts, and pauses. No row was lost. Rows repeated only after a change of parts in an unfinished snapshot, as the manual says.
 A first version of that test reported a loss, since it waited for the checkpoint and not for the end of a rolling snapshot.
+
+| Change | Verdict |
+|---|---|
+| With `order_by_table` the lab lets a row precede another table's schema change (`449cec87`) | Only on request, and a row of the DDL's own table is still caught. The history check now has such consumers too, and needed no new allowance |
+| The catalog's tests were ported to its new packages | Compared by name only: of all the tests of `db71d80d`, four are gone. Three are those above, and one went with its function |
+| Who is established counts from the first cohort's end | A new rule. Not read closely |
+| No scenario lost a line, and no bound in one changed | |
+| The history check reads a former topic to its end | Stricter. A row seemed lost after a move with no snapshot. One partition of the old topic had gone silent as a puller was killed, which is what an open transaction does, and the run ended before the broker's timeout. The seed then passed, but its timing does not repeat, so that cause is inferred |
