@@ -565,3 +565,5 @@ A first version of that test reported a loss, since it waited for the checkpoint
 | Who is established counts from the first cohort's end | A new rule. Not read closely |
 | No scenario lost a line, and no bound in one changed | |
 | The history check reads a former topic to its end | Stricter. A row seemed lost after a move with no snapshot. One partition of the old topic had gone silent as a puller was killed, which is what an open transaction does, and the run ended before the broker's timeout. The seed then passed, but its timing does not repeat, so that cause is inferred |
+| The expected failure of a large row uses two fifths of the limit (`2feac3e4`) | It excuses nothing new. A row of a third straddles the limit, and now has no test |
+| The simulation of editions runs on a fake clock | By counts only: assertions there and in the catalog rose from 665 to 693. Its author reports all 15 mutants caught |
