@@ -23,6 +23,9 @@ We had guessed that the scan took the room. It had 2.5 million of the 120 millio
 **It catches up when the load allows.** In [a longer form](../scenarios/full-links-then-less-load.yaml) the writes fall to a quarter at 240 s, after the last fault. On four cores of a busy machine, `1ed88b17` was up to 190 s behind by then, and the pullers' outbound links were often full too.
 The Go consumers were fresh 55 s later. The last plain stream was fresh after 100 s, having been 279 s behind, and the scan was live by 480 s. All 173 million rows were right.
 
+**With [those behind giving way](../those-behind.md),** one run on five cores was fresh again between the faults, and for its last 50 s. The highest lag in its samples, 5 s apart, was 25 s, and was not traced.
+That run was stopped just after its timeline, so its rows were not judged. Four cores were not tried again.
+
 **Open.** No puller catches up without room to do it in. [Earlier designs](../registration-window.md#bound-the-pages-not-the-window) were tried on four cores, and the best still fell 60 s behind. Leave links and processors the room that the manual asks for.
 
 **Test.** No test asserts a speed. This shows it:
