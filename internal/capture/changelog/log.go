@@ -132,14 +132,14 @@ func (l *Log) Stamp(resolved keys.Timeline) {
 	}
 }
 
-// Retract lowers to at most ts the stamps' steps that meet span. It is called when keys there are newly followed
+// Retract lowers to at most ts the stamps' steps that meet set. It is called when keys there are newly followed
 // from ts, as the blocks so far know nothing of them. Readers that are behind in other slices keep their watermarks.
-func (l *Log) Retract(span keys.Range, ts uint64) {
+func (l *Log) Retract(set keys.Set, ts uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, b := range l.mu.blocks {
 		for i, step := range b.stamp {
-			if step.TS > ts && !step.Intersect(span).Empty() {
+			if step.TS > ts && set.Overlaps(step.Range) {
 				l.reindexLocked(b, func() { b.stamp = slices.Clone(b.stamp) }) // a cursor may be reading it
 				b.stamp[i].TS = ts
 			}

@@ -359,7 +359,7 @@ func TestStampsAreRetractedOnlyInTheSliceConcerned(t *testing.T) {
 		slice         keys.Range
 		retract, want uint64
 	}{{own, 45, 40}, {other, 10, 40}, {own, 30, 30}} {
-		log.Retract(c.slice, c.retract)
+		log.Retract(keys.Set{c.slice}, c.retract)
 		cursor, _ := log.cursorAt(keys.Set{{Start: "x", End: "y"}}, 0)
 		if batch, err := cursor.Read(); err != nil || batch.Resolved != c.want || len(batch.Changes) > 0 || cursor.Passed() != 1 {
 			t.Errorf("retracted to %d: read %+v, %v", c.retract, batch, err)

@@ -178,6 +178,7 @@ func pieces(routes []tikv.Route) []tikv.Route {
 func (f *Feed) useRoutes(routes []tikv.Route) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.retractions = make(map[uint64][]keys.Range)
 	for _, route := range pieces(routes) {
 		old := f.table.At(route.Range.Start)
 		if route.Node == 0 || old.route == route {
@@ -190,6 +191,10 @@ func (f *Feed) useRoutes(routes []tikv.Route) {
 			f.enqueueLocked(s)
 		}
 	}
+	for ts, spans := range f.retractions {
+		f.log.Retract(keys.NewSet(spans...), ts)
+	}
+	f.retractions = nil
 }
 
 // retryUnrouted deals with the shards of asked that got no new route. Those in

@@ -62,7 +62,11 @@ func (f *Feed) unfollowedLocked(set keys.Set) (holes []keys.Range) {
 // retractLocked lowers the log's stamps to ts where new keys start there, since those stamps vouched only for the keys followed before.
 func (f *Feed) retractLocked(span keys.Range, ts uint64) {
 	f.output.stampLimit = min(f.output.stampLimit, ts)
-	f.log.Retract(span, ts)
+	if f.retractions != nil {
+		f.retractions[ts] = append(f.retractions[ts], span)
+	} else {
+		f.log.Retract(keys.Set{span}, ts)
+	}
 }
 
 // Retain stops following the shards that overlap neither set nor a watch. It leaves for a later
