@@ -34,6 +34,8 @@ N is the store's tables, T one subscription's, and S the subscriptions.
 | The puller's wanted keys, after any DDL | All subscriptions' ranges were sorted | Only when ids move, only for the sets that changed, and in a fiftieth of the time |
 | Ranks and load samples | A search for each range of each subscription | Their outlines |
 | The feed's minimum and counts | Two searches of a leaf for each range, under the feed's mutex | Leaves that cannot be lower are skipped, the rest are merged by leaps, and a zero ends the query |
+| Giving a table its route | Two passes over the log's blocks, to retract their stamps for the gaps beside it: 45 s of a puller's start, under the feed's mutex | One for each 128 routes. Its gain has not been measured |
+| A cluster's first subscriptions | Those after its first 5 s were newcomers, and read each shard's history again | They count as first until the creates pause |
 | Names for the proofs of imports | A call to the store and a whole parse for each table | Pages, and no columns |
 | Positions, acknowledgements, the catalog, the census | Nothing for a DDL. A census is sampled | Unchanged |
 
@@ -57,6 +59,19 @@ N is the store's tables, T one subscription's, and S the subscriptions.
 | A minimum while they await their routes | 94 ms | 0.5 µs |
 | A minimum once they are live | 95 ms | 1.4 ms |
 | A count, in the same two states | 88 and 85 ms | 24 and 19 ms |
+
+## At full size
+
+One run each, on 32 EPYC cores, with a profile running. All came before the last of these changes.
+
+| Scenario | Withheld by the host | Cold start | Lag p99 | Also |
+|---|---|---|---|---|
+| `many-tables`, before the feed's queries were mended | 2% | 58 s | **15.3 s** | Every row right. Each 5 s sample was under 2.4 s but for 17 s after the kill, and 4.2 s at the restart. **The analyst was not live by 180 s** |
+| `many-tables`, after, and cut to 70 s | **37%, so invalid** | 213 s | 22.3 s | Every row right. All pullers had given up their second copies |
+| `million-tables`, before | 0% | **None in 430 s** | | |
+| `million-tables`, after, and stopped at 75 s of its timeline | **20%, so invalid** | About 290 s | Not judged | Samples were 1.1 to 2.9 s, but for two stalls of 10 and 11 s. The analyst was live by 70 s. A puller's heap was 2.8 GB |
+
+[The bug's page](bugs/create-stalls-on-a-million-tables.md) has what is known of the misses.
 
 ## Options
 

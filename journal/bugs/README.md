@@ -33,7 +33,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
 - [700 MB/s of wide rows on a hot range never end a cold start](hot-range-never-starts.md) (partly fixed)
 - [A puller that is starved of CPU, or loses packets, takes lag past 5 s](slow-puller-keeps-its-keys.md)
-- [Among 200,000 to a million tables, a `create` by name is slow or does not return](create-stalls-on-a-million-tables.md)
+- [Among 200,000 tables or more, a lost puller or a new table can hold streams up for over 10 s](create-stalls-on-a-million-tables.md)
 
 ### Streams that hold up others
 

@@ -1,18 +1,16 @@
-# Among 200,000 to a million tables, a `create` by name is slow or does not return
+# Among 200,000 tables or more, a lost puller or a new table can hold streams up for over 10 s
 
-**Found by** the lab's runs with [a million tables](../lab-tables.md#a-million-tables) and with [200,000](../lab-slow-machines.md#todays-figures-at-full-size).
+**Found by** the lab's runs with [a million tables](../lab-tables.md#a-million-tables). At first a `create` among them did not return in 200 s. [That is mended](../a-million-tables.md), and these remain.
 
-**How it shows.** Each of these was run once.
+**How it shows.** Each was seen in one or two runs, and no row was wrong.
 
-| The store's tables | Followed by name | Result |
+| Scenario | Miss | What is known |
 |---|---|---|
-| 30,000, on four busy cores | 20,000 | Right, with a lag p99 of 1.10 s |
-| 200,000, on 32 cores | All, by 300 subscriptions | **They were not all created in 75 s.** The lab's cores were 31% busy at most |
-| A million, on four busy cores | 20,000 | **`create` did not return in 200 s, and the puller had passed 6 GB.** The nodes were nearly idle |
+| `many-tables` | Lag reached 16 s after a puller was killed, and the analyst was not live by 180 s | Pullers used 1.5 of their 2 cores. About 61,000 feeds were opened, which fits heirs that had no second copy. The analyst then read those shards' history at the pace of a full CPU |
+| `million-tables`, on a host that withheld 20% | Streams stalled for 10 s after truncations | The new tables waited for routes. The router takes ranges in order of time, and second copies or a moved slice put one there for each table |
 
-**Cause.** Not traced. A puller that follows any table reads and keeps [all of the store's definitions](../../docs/limits.md), which are 700 MB of JSON for 200,000 tables, and 3.5 GB for a million.
-Raw keys of the same million tables were followed with a lag p99 of 1.16 s.
+**Tried.** Each route cost about 90 µs under the feed's mutex, most of it in retracting the log's stamps. That is now done once for each batch, and neither scenario has been played since.
 
-**Open.** No fix has been tried. Left to try: a profile of `create`, and decoding only the definitions that a rule can match.
+**Open.** Left to try: routes for the keys that streams read before all others, and second copies that a scan's CPU does not keep out.
 
-**Scenario.** `scenarios/extremes/many-tables.yaml`, and `scenarios/extremes/million-tables.yaml`, which has not been played at full size. No small test can show this, since it takes that many tables.
+**Scenario.** `scenarios/extremes/many-tables.yaml` and `scenarios/extremes/million-tables.yaml`. No small test can show this, since it takes that many tables.
