@@ -39,8 +39,8 @@ func TestASnapshotThatKeepsBeginningAgainLosesItsPlaceOnceItHasHadItsTurn(t *tes
 func TestTheFirstCohortLastsUntilItsCreatesPause(t *testing.T) {
 	w := newStillWorld(t)
 	var subs []*Subscription
-	for i, pause := range []time.Duration{0, 3, 3, 3, 9, 1} {
-		w.fake.Advance(pause * time.Second)
+	for i, pause := range []int{0, 3, 3, 3, 9, 1} {
+		w.fake.Advance(time.Duration(pause) * time.Second)
 		subs = append(subs, must(w.Create(w.ctx, spec(fmt.Sprint("s", i), 1, span("a", "z")), admission.Census{})))
 	}
 	for i, sub := range subs {
