@@ -64,6 +64,7 @@ So a puller whose readers wait makes ten blocks a second, and its windows do not
 | And windows that hold | 14.7. Later, beside a test suite, 27.8 |
 | And yielding by work | 11.5, just before that 27.8 |
 
+At full size that scenario then started in [four runs of six](bugs/start-on-nearly-full-pullers.md). An attempt to measure each of these changes alone was lost to a busy machine.
 A window that holds could send heavier catch-ups than it was sized for. The work that waited at a node was 35 to 76 ms in these runs, where the promise is 100.
 
 ## Not built

@@ -30,6 +30,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A burst that begins behind a backlog can fill a node's memory for feeds](burst-behind-a-backlog.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
+- [A cold start is slow, or does not end, where live changes nearly fill the pullers](start-on-nearly-full-pullers.md)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
 - [700 MB/s of wide rows on a hot range never end a cold start](hot-range-never-starts.md) (partly fixed)
 - [A puller that is starved of CPU, or loses packets, takes lag past 5 s](slow-puller-keeps-its-keys.md)

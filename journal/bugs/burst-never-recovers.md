@@ -15,5 +15,9 @@ These had eight EPYC cores each, four side by side, and new seeds. The pullers' 
 | Build | Passed | Longest lag, s | Cold start, s |
 |---|---|---|---|
 | With turns, before late pullers made fewer blocks | 4 of 4 | 7.6, 8.9, 8.0, 9.5 | 32, 14, 18, 70 |
+| The last | 3 of 3 | 4.5, 5.0, 4.0 | 7, 7, 6 |
+| The same, invalid since the host withheld 6 and 7% of the cores | No check failed | 6.7, 11.1 | 15, 13 |
+
+Two more runs on six cores beside a test suite were invalid, since the lab's own cores were full. They were 18 and 32 s behind at their end.
 
 **Scenario.** `scenarios/overload/burst-then-collapse.yaml`. No small test can show this, since it takes pullers whose cores are full.

@@ -40,6 +40,6 @@ The limit on probes was dropped. It brought no recovery, and the one run of [a l
 
 In the last, second copies were looked up before keys that streams awaited, which is mended. Slices also moved during the start, and a newcomer then has to read from the store what its new owner lacks. That was not traced.
 
-**Open.** Readers have since learnt to yield by their work, which more than halved a small start. No quiet machine has played either scenario since.
+**Open.** Readers have since learnt to yield by their work, which took a small start from 28 s to 11, in one run each. No quiet machine has played either scenario since.
 
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.
