@@ -107,7 +107,7 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 				CREATE TABLE cards (id INT PRIMARY KEY, pan TEXT); INSERT INTO cards VALUES (1, 'masked')`)
 			const first = `"tables: [$n.*, '!$n.cards']\ncolumns: ['$n.users: id']"`
 			n.expect(apply+`apply `+first+` --force; consume; test -z "$(grep masked $n.out)"; apply `+first, "Loaded:     applied.notes", "noted", "1 unchanged")
-			n.expect(apply+`! apply "tables: [$n.*]\n\ncolumns: ['$n.users: id, nmae']" --force`, "applied.yaml: line 4", "nmae")
+			n.expect(apply+`! apply "tables: [$n.*]\n\ncolumns: ['$n.users: id, nick']" --force`, "applied.yaml: line 4", "nick")
 			// A table that waits is not admitted by an edit that does not name it.
 			n.commit("CREATE TABLE later SELECT id, ssn FROM users")
 			const second = `"tables: [$n.*, '!$n.cards', '!$n.note*']\ncolumns: ['$n.users: id, tenant']"`
