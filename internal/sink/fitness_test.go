@@ -11,6 +11,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -174,6 +175,20 @@ func TestNoPartMovesUnlessAnotherProcessWouldDoBetter(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The older sink needs no secret, so the two could change places.
+func TestAPartLeavesAnUnfitProcessWhenAllAreFull(t *testing.T) {
+	sinks := []Sink{{Source: destination.Source{ID: 1}, Parts: 1}, {Source: destination.Source{ID: 2}, Parts: 1}}
+	runners := []roster.Runner{{Address: "host0", Capacity: 1, Judges: true}, {Address: "host1", Capacity: 1, Judges: true}}
+	newer := task{sinks[1], 0}
+	unfit := &runners[slices.IndexFunc(runners, func(r roster.Runner) bool { return r.Address == assign(sinks, runners)[newer] })]
+	unfit.Fitness = []roster.Fitness{{Sink: newer.setting(), Unfit: true}}
+	var wrong error
+	if assign(sinks, runners)[newer] == unfit.Address {
+		wrong = errors.New("the part stays where it cannot run")
+	}
+	testtool.KnownIssue(t, "unfit-process-still-gets-parts", wrong)
 }
 
 func TestEveryPartRunsBesideAProcessOfTheLastRelease(t *testing.T) {

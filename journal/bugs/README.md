@@ -56,6 +56,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [A process that cannot run a sink still gets its parts at times](unfit-process-still-gets-parts.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -65,6 +66,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+
+### Security
+
+- [A flashback brings back a column that a command released in silence](flashback-returns-a-released-column.md)
 
 ## Fixed
 
@@ -572,6 +577,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [A file sink that had never run wrote to a folder with no mount](first-run-binds-an-unmounted-folder.md)
 - [A replica's parts waited for each other's locks](replicas-parts-wait-for-each-other.md)
 - [A MySQL replica had other values in its stored generated columns than the source](replica-computes-other-values.md)
 - [MariaDB computed other values for some virtual columns](mariadb-computes-other-values.md)

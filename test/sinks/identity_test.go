@@ -137,7 +137,29 @@ func TestAProcessWithAMissingMountTakesNoRows(t *testing.T) {
 	}
 	r.awaitDelivery("lake")
 	expectInAnyOrder(t, "the shared place", files.deliveries("lake"), want)
-	if written := must(filepath.Glob(stray + "/files/lake/*")); len(written) > 0 {
+	if written := must(filepath.Glob(stray + "/files/lake")); len(written) > 0 {
+		t.Errorf("the process with no mount has written %v", written)
+	}
+}
+
+func TestAFileSinkThatHasNeverRunKeepsToTheFolderThatWasChecked(t *testing.T) {
+	t.Parallel()
+	r := startRig(t, "testdata/sink-source.yaml", []string{"pullers.flags=[]", "writes=[]"})
+	files, stray := directory{r.fileDir}, t.TempDir()
+	r.create("lake", files.uri("first", quickFiles), "--parts", "4", "--wait")
+	r.run("subscription", "pause", "lake")
+	r.run("subscription", "update", "lake", "--sink", files.uri("lake", quickFiles))
+	r.create("pond", files.uri("pond", quickFiles), "--parts", "4")
+	r.run("subscription", "pause", "pond")
+	unmounted := r.addHost("--sinks=only", "--sink-dir", stray)
+	for _, name := range []string{"lake", "pond"} {
+		r.run("subscription", "resume", name)
+		r.await("the new process to decline "+name, func() bool { return strings.Contains(unmounted.log(), `other processes" subscription=`+name) })
+		r.put(name+"/1", "v")
+		r.awaitDelivery(name)
+		expectInAnyOrder(t, name, files.deliveries(name), table{name + "/1": "v"})
+	}
+	if written := must(filepath.Glob(stray + "/*")); len(written) > 0 {
 		t.Errorf("the process with no mount has written %v", written)
 	}
 }

@@ -49,13 +49,29 @@ type Sinks interface {
 	Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus
 }
 
-// checkSink tries spec's sink, and returns its place.
-func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (place string, _ error) {
+// checkSink tries spec's sink, if it has one.
+func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (*peerv1.CheckSinkResponse, error) {
 	if spec.Sink == "" {
-		return "", nil
+		return new(peerv1.CheckSinkResponse), nil
 	}
-	found, err := s.cfg.Sinks.Check(ctx, spec, id)
-	return found.GetPlace(), err
+	return s.cfg.Sinks.Check(ctx, spec, id)
+}
+
+// bindFolder stores the folder on which all runners have just agreed. The first to run the sink may be a later one, with no mount.
+func (s *Service) bindFolder(ctx context.Context, sub *catalog.Subscription, found *peerv1.CheckSinkResponse) {
+	if !sub.SinkKind().IsFolder || found.GetPlace() == "" {
+		return
+	}
+	_, version := sub.Sink()
+	_, err := s.cfg.Catalog.SinkState.BindSink(ctx, sub.Name, &fairfeedv1.SinkIdentity{Place: found.Place, Shape: found.Shape}, func(now *catalog.Subscription) error {
+		if _, latest := now.Sink(); now.ID != sub.ID || latest != version {
+			return status.Error(codes.Aborted, "the sink has changed")
+		}
+		return nil
+	})
+	if err != nil { // The command has taken effect, and the first runner stores what it finds.
+		s.cfg.Logger.Warn("could not store which folder a sink has", "subscription", sub.Name, "error", err)
+	}
 }
 
 // checkClear refuses a request that clears keys, as every snapshot does, if the sink would stop at that.
@@ -166,7 +182,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, re
 		return status.Errorf(codes.FailedPrecondition, "the sink's topics have every digit of a BIGINT UNSIGNED, and new ones would wrap it, so readers' copies would "+
 			"get second keys; leave out %s until the sink delivers there, and then add it again", unsignedMode)
 	}
-	return s.moveSink(ctx, sub, req, found.Place)
+	return s.moveSink(ctx, sub, req, found)
 }
 
 const unsignedMode = "debezium-bigint-unsigned-handling-mode"
@@ -185,8 +201,8 @@ func (s *Service) wentOnWithout(sub *catalog.Subscription, epoch uint64) bool {
 }
 
 // moveSink gives the new destination the kind of snapshot that the subscription was created with, or has had since.
-func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, req *fairfeedv1.UpdateSubscriptionRequest, place string) error {
-	uri := req.GetSink()
+func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, req *fairfeedv1.UpdateSubscriptionRequest, found *peerv1.CheckSinkResponse) error {
+	uri, place := req.GetSink(), found.Place
 	snapshot := req.Snapshot || !req.ChangesOnly && sub.WantsRowsAt(uri)
 	rolling := snapshot && !req.Snapshot && sub.Options().Start != fairfeedv1.SubscriptionSpec_SNAPSHOT
 	if err := s.checkClear(ctx, uri, snapshot); err != nil {
@@ -213,6 +229,7 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, req *
 	if err != nil {
 		return s.refuse(err)
 	}
+	s.bindFolder(ctx, sub, found)
 	s.cfg.Logger.Info("moved a sink to another destination", "subscription", sub.Name, "generation", sub.Generation, "snapshot", snapshot)
 	return nil
 }

@@ -23,11 +23,13 @@ type Kind struct {
 	GetsLists bool
 	// Nameless says that it cannot say who it is, so any two URIs may lead to it.
 	Nameless bool
+	// IsFolder says that a process with a missing mount finds an empty destination at the same URI.
+	IsFolder bool
 }
 
 var (
 	database = Kind{KeepsPositions: true, Mirrors: true}
-	folder   = Kind{KeepsPositions: true}
+	folder   = Kind{KeepsPositions: true, IsFolder: true}
 	keyed    = Kind{KeepsPositions: true, ByAddress: true}
 	webhook  = Kind{GetsLists: true, Nameless: true}
 

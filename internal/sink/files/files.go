@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -98,10 +99,11 @@ func (f *files) Check(ctx context.Context, env destination.Environment, source d
 	}
 	defer place.Close()
 	if env.Passive {
-		if found.Identity, err = f.identify(ctx, place, false); err != nil {
-			return found, err
+		found.Identity, err = f.identify(ctx, place, false)
+		if err == nil && !strings.HasSuffix(found.Place, " "+noName) { // A probe would create the folder.
+			err = probe(ctx, place)
 		}
-		return found, probe(ctx, place)
+		return found, err
 	}
 	var last marker
 	if err := together(func() error {

@@ -14,7 +14,7 @@ import (
 
 // nameFile holds a place's random name, which tells it from an empty folder at the same
 // path, as where a mount is missing. Spark and Hive ignore files that begin with "_".
-const nameFile = "_fairfeed-place"
+const nameFile, noName = "_fairfeed-place", "missing"
 
 // identify returns the identity of a place. It names one that has no name only if mayName is set.
 func (f *files) identify(ctx context.Context, p place, mayName bool) (destination.Identity, error) {
@@ -29,7 +29,7 @@ func (f *files) identify(ctx context.Context, p place, mayName bool) (destinatio
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		name, err = []byte("missing"), nil
+		name, err = []byte(noName), nil
 	}
 	text := strings.ToValidUTF8(strings.TrimSpace(string(name)), "?")
 	return destination.Identity{Place: fmt.Sprintf("a folder whose %s is %.40s", nameFile, text), Shape: f.shape()}, err

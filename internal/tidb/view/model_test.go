@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -61,7 +63,7 @@ type modelValue struct {
 
 type model struct {
 	modelStore
-	t      *testing.T
+	fatalf func(format string, args ...any)
 	seed   uint64
 	values []*modelValue
 	// granted has the names that have been printed, or that a printed table has had since.
@@ -76,8 +78,7 @@ type model struct {
 }
 
 func (m *model) failf(format string, args ...any) {
-	m.t.Helper()
-	m.t.Fatalf("with -first-history %d -histories 1: %s\n%s", m.seed, fmt.Sprintf(format, args...), strings.Join(m.log, "\n"))
+	m.fatalf("with -first-history %d -histories 1: %s\n%s", m.seed, fmt.Sprintf(format, args...), strings.Join(m.log, "\n"))
 }
 
 func (m *model) follows(name string) (follows bool) {
@@ -686,6 +687,24 @@ func (m *model) run() {
 	m.counts["commits"] += len(m.states)
 }
 
+func playHistory(seed uint64, counts map[string]int, fatalf func(string, ...any)) {
+	m := &model{fatalf: fatalf, seed: seed, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
+	m.Rand = rand.New(rand.NewPCG(seed, 59))
+	m.run()
+}
+
+func TestAFlashbackSendsNoColumnThatNobodyWasToldOf(t *testing.T) {
+	wrong := make(chan error, 1)
+	go func() {
+		defer close(wrong)
+		playHistory(205815, make(map[string]int), func(format string, args ...any) {
+			wrong <- fmt.Errorf(format, args...)
+			runtime.Goexit()
+		})
+	}()
+	testtool.KnownIssue(t, "flashback-returns-a-released-column", <-wrong)
+}
+
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 	const lanes = 4
 	for lane := range uint64(lanes) {
@@ -693,9 +712,7 @@ func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 			t.Parallel()
 			counts := make(map[string]int)
 			for seed := *firstSeed + lane; seed < *firstSeed+uint64(*histories); seed += lanes {
-				m := &model{t: t, seed: seed, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
-				m.Rand = rand.New(rand.NewPCG(seed, 59))
-				m.run()
+				playHistory(seed, counts, t.Fatalf)
 			}
 			t.Log(counts)
 		})
