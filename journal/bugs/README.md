@@ -47,6 +47,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [An old process that runs only sinks exits in an upgrade](old-sink-process-exits-in-upgrade.md)
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 
 ### Consumers, takeovers and gateways

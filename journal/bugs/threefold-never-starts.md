@@ -42,4 +42,6 @@ In the last, second copies were looked up before keys that streams awaited, whic
 
 **Open.** Readers have since learnt to yield by their work, which took a small start from 28 s to 11, in one run each. No quiet machine has played either scenario since.
 
+On `215f9ba2` and a quiet host, one run started in 20.7 s. Its lag p99 was 5.6 s, and the newcomer took 1.79 times its floor, so the scenario still fails.
+
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.
