@@ -423,3 +423,41 @@ Each went on after failures, on 32 cores that other work kept at a load of up to
 | The reproductions of guesses, defaults, leaks and a real TiKV | 24 of 24 hold, unpatched |
 | The model of withholding, with its stricter oracle | 100,000 histories pass, in 14 minutes |
 | A rolling upgrade of three pullers from `ef3b092d`, once, under a light load | PostgreSQL and MySQL replicas and two real topics equalled the source. Nothing withheld reached those, files, a consumer or an imported export |
+
+## Whole runs after the work on overload
+
+Each is one run of `215f9ba2`, with default flags and a new seed, on 32 EPYC cores whose host withheld about 0.1% or less. The pullers had cores of their own. No row was wrong.
+
+| Scenario | Seed | Cold start, s | The check of lag p99, s | Live, over the floor | Pullers' CPU, s | Also |
+|---|---|---|---|---|---|---|
+| `larkspur-tables` | 61020 | 6.6 | 1.42 | 1.21 | 1,000 | Its promises hold. Rows' p99 is 0.80 s |
+| `threefold` | 61021 | 20.7 | **5.6** | **1.79** | 1,910 | Lag reached 8.5 s in the first 20 s, and then stayed under 2.6. The newcomer was not live by 170 s, nor drained. Second copies were given up |
+| `million-changes` | 61022 | 6.5 | 10.3 | 1.59 | 1,400 | **Invalid:** the lab was 98% busy, with consumers at 13.5 cores and nodes at 5. It recovered unaided. The newcomer stalled for 14 s with no true reason |
+| `pullers-fail-tables` | 61023 | 11.9 | 3.31 | **2.09** | 1,440 | The newcomer was not live by 190 s, nor drained. **687,000 feeds were opened,** which was not traced |
+
+These ran four side by side, on eight cores each:
+
+| Scenario | Seeds | Passed | Longest lag, s | Cold start, s |
+|---|---|---|---|---|
+| `burst-then-collapse` | 61000 to 61003 | 4 of 4 | 5.8, 4.5, 8.1, 5.7 | 11, 10, 10, 10 |
+| `start-never-ends` | 61010 to 61013 | 3 of 4 | 5.1, 5.9, 5.9 | 41, 46, 43. The last was stopped at 60 s, with a consumer 6 s behind |
+
+Four earlier runs were only for [profiles](lab-cores-and-checker.md#a-second-try-at-a-million-changes). All were cut short and invalid, with 6 to 16% withheld.
+On `db71d80d`, `million-changes` lagged 40 s and rising, and `two-million-shards` had not started in 75 s. On `885c49f9`, it had not in 60 s, nor `threefold` in 50.
+
+### The history check and the campaigns
+
+They played the main branch as it changed, at low priority on a machine with a load of 40 to 220. The last eight ran on `d854f194` on another machine, and all passed.
+In all there were 46 seeds of the history check and 30 of the campaigns, many with slow machines and overload. None showed a wrong row of the product's making. These failed:
+
+| Seeds | Failure | Whose |
+|---|---|---|
+| 42001, 43001, 44011 | A row scanned twice, a change left out of a batch, and a row missing after a move | [The history check's](checks-reviewed.md#later-changes). The third cause is inferred |
+| 42012, 44013, 44016 | `delivered`: snapshots outlasted the check's patience | Not settled. 42012 was played again beside the pullers of `db71d80d`. Both passed, and neither was fresh 109 s after the faults |
+| 44020 | A puller with a fraction of a core refused a sink, whose broker it could not dial in 8 s | A refusal that loses nothing. The extra `overload` does not yet allow for it |
+| 42002 | A start in the past was refused | The new scenario's, whose history was too short |
+| 43002 | `over_capacity`: a puller that had only been paused blamed its path from a node | The product's. It was not played again |
+| 42013, 44012, 44014 | `fresh_after_faults`, at 34 to 38 s | One node's slots owed the snapshots 34 or 35 s, as [above](#snapshots-that-were-late-after-faults). In the first, a gateway's consumer also stood still for 28 s of the faults, which was not traced |
+| 45001 to 45006 | `fresh_after_faults` for newcomers, two of which never drained | At a load of 200. Those two passed at half of that, with and without `order_by_table`, and so did a run beside rivals. Not traced further |
+
+The model of withholding passed its first 100,000 histories on `21f59940`.

@@ -115,3 +115,5 @@ Old and new ran at the same time on the same crowded cores, once each.
 
 **A cold start is a closed loop,** so it fills whichever side has fewer cores. In `two-million-shards` the nodes took 12.5 cores and the pullers 13.
 A node's profile was flat, with 27% in system calls and 15% in Go's scheduler, since each registration woke it alone. Only a puller that sends several at once can change that.
+
+**The target is still missed, narrowly.** With pullers that no longer collapse, `million-changes` took 13.5 cores for the consumers, or about 2 µs a row, and 5 for the nodes. The lab's 20 were 98% busy at their peak, so the run was invalid.
