@@ -9,4 +9,4 @@ In the same runs, four of the six pullers took 40 to 58 s from their signal to t
 
 **Open.** The changelog now has those processes go first, which the check does not play. The cure is to count the sinks' roster too, where an old runner lacks `judges`.
 
-**Scenario.** `bin/history --puller-bin bin/fairfeed --upgrade-from bin/fairfeed-released --extras all,-tables --seed 82002`. No small test shows this, since it takes the released program.
+**Test.** `cluster.TestAnOldProcessThatRunsOnlySinksCountsAsOlder` is expected to fail. `bin/history --puller-bin bin/fairfeed --upgrade-from bin/fairfeed-released --extras all,-tables --seed 82002` shows the exit.
