@@ -31,8 +31,7 @@ It is stricter than the two allowed leaks: the copy that an online schema change
 
 CI plays 1,000 histories. `go test ./internal/tidb/view -run RandomHist -histories 100000` takes about six minutes on four cores, and passes: 3.1 million commits, 780,000 commands, 82,000 stops, 35,000 seeks after lost history and 40,000 online schema changes that had to pass. Other seeds may well find more. Eight faults of the product first showed beyond history 15,000, so run it after any change of the package.
 
-Seeds 200,001 to 206,000 did find one, which is [not mended](bugs/flashback-returns-a-released-column.md): `-first-history 205815 -histories 1`. A table has another's list of columns, and drops a column that this left out. `--columns 'TABLE: *'` then releases the list and prints nothing, and a flashback brings the column back, to be sent.
-The manual says that such a rule sends the table whole, but the oracle wants each value printed first. The command could keep an alias for each dropped column that it knows of.
+Seeds 200,001 to 206,000 did find [one more](bugs/flashback-returns-a-released-column.md).
 
 In a subscription that does not withhold, it takes values that enter from outside the rules for public.
 

@@ -7,6 +7,8 @@
 
 **Cause.** `release` in `tidb/view` compares only the present columns. The rule does say that the table is sent whole, but each value that was withheld must first be named.
 
-**Open.** No fix has been built. An alias will not do as it stands, since it withholds only what some rule leaves out, and after `*` none does. The entry must keep the dropped columns that it knows of, so that the flashback stops the stream.
+**Fix.** Where rules withhold, a flashback that gives a table a column which would be sent stops the stream, as one that brings rows does. The command that answers prints the table.
 
-**Test.** `view.TestAFlashbackSendsNoColumnThatNobodyWasToldOf` is expected to fail.
+The first plan was for each entry to keep its dropped columns. But a command knows only those that an earlier one recorded or that its trail has, and an entry would have to carry them through renames that no command sees. The rule needs no record. Its cost is a stop where the column had been sent before its drop.
+
+**Test.** `view.TestAFlashbackSendsNoColumnThatNobodyWasToldOf`.

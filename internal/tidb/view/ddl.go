@@ -86,6 +86,8 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isTo
 	switch {
 	case before.table == nil && c.Snapshot, c.Replaced && !within(schema.PhysicalIDs(c.After), schema.PhysicalIDs(c.Before)):
 		unknown = "a RECOVER, a flashback or a restore has brought it rows"
+	case c.Replaced && r.withholds && m.regainsColumn(): // No command has seen it, so none has said that it would be sent.
+		unknown = "a flashback has brought back a column that it had lost"
 	case before.table == nil:
 	case before.name == m.byName.name:
 		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
@@ -111,6 +113,14 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isTo
 		r.pass(r.under(recorded(self), self), c.After, entry, pairingOf(self.Id == c.After.Id))
 	}
 	m.heir = r.under(c.After, entry)
+}
+
+// regainsColumn reports whether a flashback gives the table a column that its name would let out.
+func (m move) regainsColumn() bool {
+	leftOut := m.byName.leftOut()
+	return slices.ContainsFunc(m.byName.table.Columns, func(column *fairfeedv1.Column) bool {
+		return leftOut[strings.ToLower(column.Name)] == "" && !hasColumn(m.before.table, column, asRestored)
+	})
 }
 
 // formerSelf returns the entry that has recorded a table's id, or else its name, or nil.
@@ -160,6 +170,12 @@ var (
 	// A flashback takes a table's last column id back too, so TiDB may have given an id to two columns.
 	asRestored = pairing{func(a, b *fairfeedv1.Column) bool { return sameID(a, b) && sameName(a, b) }}
 )
+
+func hasColumn(table *fairfeedv1.Table, column *fairfeedv1.Column, how pairing) bool {
+	return slices.ContainsFunc(how, func(same func(a, b *fairfeedv1.Column) bool) bool {
+		return slices.ContainsFunc(table.GetColumns(), func(c *fairfeedv1.Column) bool { return same(c, column) })
+	})
+}
 
 func pairingOf(sameTable bool) pairing {
 	if sameTable {

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -694,15 +692,7 @@ func playHistory(seed uint64, counts map[string]int, fatalf func(string, ...any)
 }
 
 func TestAFlashbackSendsNoColumnThatNobodyWasToldOf(t *testing.T) {
-	wrong := make(chan error, 1)
-	go func() {
-		defer close(wrong)
-		playHistory(205815, make(map[string]int), func(format string, args ...any) {
-			wrong <- fmt.Errorf(format, args...)
-			runtime.Goexit()
-		})
-	}()
-	testtool.KnownIssue(t, "flashback-returns-a-released-column", <-wrong)
+	playHistory(205815, make(map[string]int), t.Fatalf)
 }
 
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {

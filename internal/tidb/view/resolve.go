@@ -402,10 +402,7 @@ func (s *resolver) passBack(from, to *version, how pairing) view {
 	leftOut := slices.Sorted(maps.Values(later.leftOut()))
 	if to.endsNarrower = to.endsNarrower || from.endsNarrower; len(leftOut) > 0 && (to.endsNarrower || !to.isKnown) && !later.keysOnly {
 		for _, column := range to.table.Columns {
-			stays := func(same func(a, b *fairfeedv1.Column) bool) bool {
-				return slices.ContainsFunc(from.table.Columns, func(c *fairfeedv1.Column) bool { return same(c, column) })
-			}
-			if !slices.ContainsFunc(how, stays) {
+			if !hasColumn(from.table, column, how) {
 				addAlias(to.entry, column.Name, leftOut[0])
 			}
 		}
