@@ -695,6 +695,10 @@ func TestAFlashbackSendsNoColumnThatNobodyWasToldOf(t *testing.T) {
 	playHistory(205815, make(map[string]int), t.Fatalf)
 }
 
+func TestATableThatIsRenamedToAShadowsNameKeepsItsRules(t *testing.T) {
+	playHistory(301155, make(map[string]int), t.Fatalf)
+}
+
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 	const lanes = 4
 	for lane := range uint64(lanes) {

@@ -197,7 +197,7 @@ func (s *resolver) take(step Step, moves []move) {
 		v := &version{table: m.byName.table, entry: m.byName.entry, since: step.TS, isKnown: step.TS >= former.list.since}
 		reveals := m.checkReveals() != nil
 		isSettled := v.isKnown && step.TS <= former.list.ts
-		if !isSettled && (reveals || !m.byName.allowed) {
+		if !isSettled && (reveals || !m.byName.allowed || m.byName.shadowOf != "") {
 			v.entry = m.heir.entry
 		} else if !isSettled && len(m.heir.entry.Aliases) > len(v.entry.Aliases) { // The rule that hides such a column too may go.
 			v.entry = terms(v.entry)
