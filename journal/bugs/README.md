@@ -7,6 +7,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
+- [A shard that is lost before its split is recorded goes unnoticed](shard-lost-before-it-is-recorded.md)
 - [Range deletes and ingests that TiDB does not announce in time pass under watermarks](writes-that-no-feed-carries.md)
 
 ### Lag and the scan cap

@@ -6,7 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/control"
@@ -40,25 +44,64 @@ func TestAShardThatIsLostBetweenADeleteAndAnImportFailsTheSubscription(t *testin
 	f.getsKeys()
 }
 
-// A puller that starts knows no table's keys at first, and must not take them for keys that nobody follows.
-func TestATablesShardThatIsLostWhileNoPullerRunsFailsItsSubscription(t *testing.T) {
-	im, ctx := startTiDB(t), t.Context()
-	var ids []int64 // They are many, so that the loss is likely to spare the definitions.
+const recordOfSplits = "/fairfeed/splits"
+
+// followManyTables returns once the record in etcd has all their keys. They are many, so that a loss is likely to spare the definitions.
+func (im *importer) followManyTables() (ids []int64, etcd *clientv3.Client) {
 	for id := int64(100); id < 150; id++ {
 		im.create(id, fmt.Sprint("order", id))
 		ids = append(ids, id)
 	}
-	check(t, im.control.SplitTables(ctx, ids...))
+	check(im, im.control.SplitTables(im.Context(), ids...))
 	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.order*"}}).passes(im.now()).stop()
+	etcd = must(clientv3.NewFromURL(im.pd))
+	im.Cleanup(func() { _ = etcd.Close() })
 	im.await("the record of splits", func() bool {
-		split := keys.SetFromProto(must(exportOf(ctx, im.api, "orders")).Subscriptions[0].SplitKeys)
+		var split keys.Set
+		for _, page := range must(etcd.Get(im.Context(), recordOfSplits, clientv3.WithPrefix())).Kvs {
+			stored := new(fairfeedv1.Keys)
+			check(im, proto.Unmarshal(page.Value, stored))
+			split = split.Union(keys.SetFromProto(stored.Ranges))
+		}
 		return !slices.ContainsFunc(ids, func(id int64) bool { return !split.Contains(rowsOf(id)) })
 	})
+	return ids, etcd
+}
+
+func (im *importer) describeOrders() *fairfeedv1.Subscription {
+	sub, _ := im.api.DescribeSubscription(im.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "orders"})
+	return sub
+}
+
+func isLost(sub *fairfeedv1.Subscription) bool {
+	return sub.GetState() == fairfeedv1.Subscription_FAILED && strings.Contains(sub.StateReason, "lost")
+}
+
+// A puller that starts knows no table's keys at first, and must not take them for keys that nobody follows.
+func TestATablesShardThatIsLostWhileNoPullerRunsFailsItsSubscription(t *testing.T) {
+	im := startTiDB(t)
+	ids, _ := im.followManyTables()
 	im.loseUnseen(1, ids...)
-	im.await("its failure", func() bool {
-		sub, _ := im.api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: "orders"})
-		return sub.GetState() == fairfeedv1.Subscription_FAILED && strings.Contains(sub.StateReason, "lost")
+	im.await("its failure", func() bool { return isLost(im.describeOrders()) })
+}
+
+func TestAShardThatIsLostBeforeItsSplitIsRecordedFailsItsSubscription(t *testing.T) {
+	im := startTiDB(t)
+	ids, etcd := im.followManyTables()
+	im.killPullers(0, 1)
+	must(etcd.Delete(t.Context(), recordOfSplits, clientv3.WithPrefix())) // as if they had died a moment sooner
+	im.loseUnseen(1, ids...)
+	var sub *fairfeedv1.Subscription
+	lostTS := im.now()
+	im.await("a verdict", func() bool {
+		sub = im.describeOrders()
+		return isLost(sub) || sub.GetResolvedTs() > lostTS && int(sub.GetShards().GetLive()) == len(ids)
 	})
+	var wrong error
+	if !isLost(sub) {
+		wrong = fmt.Errorf("it is %s: %s", sub.State, sub.StateReason)
+	}
+	testtool.KnownIssue(t, "shard-lost-before-it-is-recorded", wrong)
 }
 
 // loseUnseen has an unsafe recovery replace some of the tables' shards at a time, until that of one of ids is among them.
