@@ -19,6 +19,8 @@ const (
 // Cores is the use of one machine's cores, from before the set-up until the consumers stop.
 type Cores struct {
 	Machine string
+	// Role is empty if the machine plays them all.
+	Role string
 	// Own is how many of All the lab had to itself.
 	Own, All int
 	Samples  []CoreSample
@@ -38,18 +40,24 @@ func (s Selection) JudgesTimings(of *scenario.Scenario) bool {
 	return slices.ContainsFunc(of.Pass, func(c scenario.Check) bool { return s.includes(c) && !slices.Contains(anySpeed, c.Check) })
 }
 
-// share returns a part of the cores' time in a window.
-func (c *Cores) share(w Window, of func(CoreSample) (part, whole float64)) float64 {
+// ends returns the first samples at or after each end of a window.
+func (c *Cores) ends(w Window) (_, _ CoreSample, ok bool) {
 	first := slices.IndexFunc(c.Samples, func(s CoreSample) bool { return s.At >= w[0] })
 	if first < 0 {
-		return 0
+		return CoreSample{}, CoreSample{}, false
 	}
 	last := first
 	for last+1 < len(c.Samples) && c.Samples[last].At < w[1] {
 		last++
 	}
-	partBefore, wholeBefore := of(c.Samples[first])
-	part, whole := of(c.Samples[last])
+	return c.Samples[first], c.Samples[last], true
+}
+
+// share returns a part of the cores' time in a window.
+func (c *Cores) share(w Window, of func(CoreSample) (part, whole float64)) float64 {
+	first, last, _ := c.ends(w)
+	partBefore, wholeBefore := of(first)
+	part, whole := of(last)
 	if whole <= wholeBefore {
 		return 0
 	}

@@ -151,6 +151,8 @@ type Trace struct {
 	// Answered is Requested's counterpart; Ended is its deletion or the run's end.
 	Requested, Answered, Ended float64
 	Accepted, Deleted          bool
+	// FirstLive is when a standing one first was, which is before time 0.
+	FirstLive float64
 	// Error is a refusal or a stream's final error, and ErrorAt when it came.
 	Error   string
 	ErrorAt float64
@@ -214,4 +216,4 @@ type Status struct {
 }
 
 // Latency is the time from commit to first receipt, in seconds.
-type Latency struct{ P99, Max float64 }
+type Latency struct{ P50, P99, Max float64 }

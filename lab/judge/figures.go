@@ -37,6 +37,7 @@ func (j *judge) figures() map[string]float64 {
 	whole := scenario.Check{Subs: scenario.Selector{"standing"}, Window: [2]scenario.Seconds{0, j.scenario.Duration}, Stat: "p99"}
 	f["lag_p99_s"], f["excess_lag_p99_s"], f["row_latency_p99_s"] = j.lag(whole).Value, j.excessLag(whole).Value, j.rowLatency(whole).Value
 	f["lag_worst_minute_p99_s"] = j.windowed(whole, func(t *Trace, w Window) finding { return finding{value: worstMinute(t, w)} }).Value
+	j.medianFigures(f, WindowOf(whole.Window))
 	whole.Stat = "max"
 	f["lag_max_s"] = j.lag(whole).Value
 
@@ -75,6 +76,17 @@ func (j *judge) figures() map[string]float64 {
 		j.compareWithBareReader(f)
 	}
 	return f
+}
+
+// medianFigures are those of the worst standing subscription.
+func (j *judge) medianFigures(f map[string]float64, whole Window) {
+	for _, t := range j.accepted(scenario.Selector{"standing"}) {
+		var lags []float64
+		for _, s := range t.within(whole) {
+			lags = append(lags, lagOf(s))
+		}
+		f["lag_p50_s"], f["row_latency_p50_s"] = max(f["lag_p50_s"], median(lags)), max(f["row_latency_p50_s"], t.Latencies[whole].P50)
+	}
 }
 
 // burdenFigures adds what the pullers cost the store's other users.

@@ -70,6 +70,7 @@ func Run(s *scenario.Scenario, e Evidence, judged Selection) *report.Report {
 	invalid := slices.Concat(e.Invalid, j.shortfall(), j.starved(j.timed(judged)))
 	r := newReport(s, judged, invalid, func(c scenario.Check) report.Check { return rules[c.Check](j, c) })
 	r.Figures, r.Charts, r.Marks = j.figures(), j.charts(), j.marks()
+	r.Phases = j.phases()
 	return r
 }
 

@@ -37,7 +37,7 @@ timeline:
 func healthy() Evidence {
 	store := &Store{Zero: zero, End: 35, LastCommit: 30, Planned: 1e6, Computed: 1e6}
 	member := func(id string) scenario.Member { return scenario.Member{ID: id, Group: id, Parts: 1} }
-	old := Trace{Member: member("old"), Standing: true, Accepted: true, Ended: 35, Spans: []workload.Span{{Hi: 100}}, Latencies: map[Window]Latency{{0, 30}: {0.01, 0.2}}}
+	old := Trace{Member: member("old"), Standing: true, Accepted: true, Ended: 35, Spans: []workload.Span{{Hi: 100}}, Latencies: map[Window]Latency{{0, 30}: {P99: 0.01, Max: 0.2}}}
 	fresh := Trace{Member: member("new"), Serial: 1, Snapshot: true, Accepted: true, Requested: 1, Answered: 1, Ended: 35, ScanFloorS: 9}
 	fresh.Tally.SnapshotSize, old.Tally.Rows = 100, 1000
 	fresh.Tally.SnapshotRows, fresh.Tally.SnapshotBytes, store.PageBytes = 100, 1000, 1000

@@ -80,6 +80,16 @@ func (p *Process) Demand() (total time.Duration) {
 type CoreTime struct {
 	// Busy leaves out the work of low priority, which gives way. It includes Withheld, which a virtual machine's host kept.
 	Busy, Withheld, Total float64
+	// Kernel is the part of Busy that is mostly sockets and files. Disk is idle time with a read or write under way.
+	Kernel, Disk float64
+}
+
+// Plus adds so many times other.
+func (t CoreTime) Plus(times float64, other CoreTime) CoreTime {
+	return CoreTime{
+		Busy: t.Busy + times*other.Busy, Withheld: t.Withheld + times*other.Withheld, Total: t.Total + times*other.Total,
+		Kernel: t.Kernel + times*other.Kernel, Disk: t.Disk + times*other.Disk,
+	}
 }
 
 // CoreTimes measures two sets of cores at one moment.
@@ -92,8 +102,9 @@ func CoreTimes(some, others []int) (_, _ CoreTime, err error) {
 	sum := func(cores []int) (t CoreTime) {
 		for _, core := range cores {
 			c := stat.CPU[int64(core)]
-			busy := c.User + c.System + c.IRQ + c.SoftIRQ + c.Steal
-			t = CoreTime{t.Busy + busy, t.Withheld + c.Steal, t.Total + busy + c.Nice + c.Idle + c.Iowait}
+			kernel := c.System + c.IRQ + c.SoftIRQ
+			busy := c.User + kernel + c.Steal
+			t = t.Plus(1, CoreTime{Busy: busy, Withheld: c.Steal, Total: busy + c.Nice + c.Idle + c.Iowait, Kernel: kernel, Disk: c.Iowait})
 		}
 		return t
 	}

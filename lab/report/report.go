@@ -24,6 +24,7 @@ type Report struct {
 	Passed  bool               `json:"passed"`
 	Checks  []Check            `json:"checks"`
 	Figures map[string]float64 `json:"figures"`
+	Phases  []Phase            `json:"phases,omitempty"`
 	// Charts begins with the lag of each subscription.
 	Charts []Chart `json:"charts"`
 	Marks  []Mark  `json:"events"`
@@ -45,6 +46,27 @@ type Check struct {
 	Detail string `json:"detail"`
 	// Failures holds examples of what went wrong.
 	Failures []string `json:"failures,omitempty"`
+}
+
+// Phase says where the time of one step of a run went. Its times count from FromS, which is on the timeline.
+type Phase struct {
+	Name  string  `json:"name"`
+	FromS float64 `json:"from_s"`
+	// Half, Ninety and Last are when so many of Count Units had finished.
+	Units   string  `json:"units"`
+	Count   int     `json:"count"`
+	HalfS   float64 `json:"half_s"`
+	NinetyS float64 `json:"ninety_s"`
+	LastS   float64 `json:"last_s"`
+	// Spent is what the store's slots and each kind of machine did until NinetyS.
+	Spent []string `json:"spent"`
+	// Last names the last unit, and what set it apart.
+	Last string `json:"last"`
+}
+
+func (p Phase) String() string {
+	return fmt.Sprintf("%s, from %.1f s: of %d %s half took %.1f s, 90%% %.1f s and the last %.1f s (%s)",
+		p.Name, p.FromS, p.Count, p.Units, p.HalfS, p.NinetyS, p.LastS, p.Last)
 }
 
 // Mark is an event of the timeline.
@@ -109,6 +131,9 @@ func (r *Report) Print(w io.Writer) error {
 		fmt.Fprintf(&text, "%s\t%s%s", name, number(r.Figures[name]), []string{"\t", "\t", "\n"}[i%3])
 	}
 	text.WriteString("\n\n")
+	for _, p := range r.Phases {
+		fmt.Fprintf(&text, "%s\n", strings.Join(append([]string{p.String()}, p.Spent...), "\n    "))
+	}
 	for _, c := range r.Checks {
 		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\t(bound %s)\t%s%s\n",
 			c.Verdict(), c.Check, c.Basis, strings.Join(c.Subs, ","), number(c.Value), number(c.Bound), c.Detail, c.NotRun)

@@ -95,6 +95,11 @@ func (r *consumerRole) awaitLive(ctx context.Context) (err error) {
 	lastWord := time.Now()
 	_ = clock.Until(ctx, func() bool {
 		readers, now := r.readers(), r.clock.Now()
+		for _, c := range readers {
+			if c.firstLiveTS == 0 && c.sample(now).Live() {
+				c.firstLiveTS = now
+			}
+		}
 		i := slices.IndexFunc(readers, func(c *reader) bool { return !c.sample(now).Live() })
 		err = nil
 		if i < 0 {

@@ -77,7 +77,7 @@ func (m *machine) divideCores() (err error) {
 
 // watchCores samples the cores until stop is first called. Stop gives this process all of them again, for the final sweep.
 func (m *machine) watchCores(ctx context.Context) (stop func() (judge.Cores, error)) {
-	watched := judge.Cores{Machine: "the lab", Own: len(m.ownCores), All: len(m.allCores)}
+	watched := judge.Cores{Machine: "the lab", Role: m.Role, Own: len(m.ownCores), All: len(m.allCores)}
 	if m.Role != "" {
 		watched.Machine = fmt.Sprint(m.Role, " machine ", m.Index)
 	}

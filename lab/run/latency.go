@@ -53,7 +53,9 @@ func (l *latencies) summary() map[judge.Window]judge.Latency {
 	summary := map[judge.Window]judge.Latency{}
 	for i, h := range l.histograms {
 		if h.TotalCount() > 0 {
-			summary[l.windows[i]] = judge.Latency{P99: float64(h.ValueAtPercentile(99)) / 1e6, Max: float64(h.Max()) / 1e6}
+			summary[l.windows[i]] = judge.Latency{
+				P50: float64(h.ValueAtPercentile(50)) / 1e6, P99: float64(h.ValueAtPercentile(99)) / 1e6, Max: float64(h.Max()) / 1e6,
+			}
 		}
 	}
 	return summary

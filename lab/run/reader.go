@@ -34,6 +34,8 @@ type reader struct {
 	latencies *latencies
 
 	wentLive bool
+	// firstLiveTS is only noted during the set-up.
+	firstLiveTS uint64
 	// crossedBefore is its bytes that had crossed zones by time 0.
 	crossedBefore int64
 	// percentScanned is the product's own word, for showing progress.
@@ -73,6 +75,9 @@ func (r *consumerRole) conclude(ctx context.Context, s *subscription, c *reader,
 	t := &c.trace
 	t.Requested, t.Answered, t.Ended = r.since(s.requestTS), r.since(s.answerTS), r.since(cmp.Or(c.endTS, s.deleteTS, s.answerTS))
 	t.Accepted, t.Deleted, t.ScanFloorS = s.accepted, c.deleted || s.deleteTS != 0, s.scanFloor.Seconds()
+	if c.firstLiveTS != 0 {
+		t.FirstLive = r.since(c.firstLiveTS)
+	}
 	if c.addedTS != 0 {
 		t.Requested, t.Answered, t.ScanFloorS = r.since(c.addedTS), r.since(c.addedTS), 0
 	}

@@ -64,10 +64,19 @@ type Load struct {
 	PagesServed int
 	// PageBytes is the encoded size of those that pullers asked for, and CrossingPageBytes the part that left its zone.
 	PageBytes, CrossingPageBytes int64
+	// PageTime and CatchupTime are how long the tasks that ended had kept their slots.
+	PageTime, CatchupTime time.Duration
 	// Registrations adds up each node's peak.
 	Registrations int
 	// OldestHold is the timestamp of the oldest GC hold, as it was asked for, or 0 if there was none.
 	OldestHold uint64
+}
+
+// Second is one node's part of the Load in one second.
+type Second struct {
+	At                         uint64
+	PagesServed, Registrations int
+	PageTime, CatchupTime      time.Duration
 }
 
 // Wait is the time from an error on a registered shard to the next
@@ -82,7 +91,9 @@ type Wait struct {
 // any process, except for what a killed node had not reported: usually its last 100 ms.
 type Record struct {
 	// Load has one entry for each Bucket since the origin.
-	Load              []Load
+	Load []Load
+	// Nodes has the seconds of each node, in order.
+	Nodes             [][]Second
 	RegistrationsPeak int
 	Usage
 	// HoldsPeak is the most GC holds that there were at once.

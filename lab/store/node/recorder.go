@@ -46,8 +46,10 @@ func (r *recorder) count(pages, catchups, registrations int) {
 func (r *recorder) slotKept(page bool, d time.Duration) {
 	if page {
 		r.Usage.Pages.Times.Add(d)
+		r.load.PageTime += d
 	} else {
 		r.Usage.Catchups.Times.Add(d)
+		r.load.CatchupTime += d
 	}
 }
 

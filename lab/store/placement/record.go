@@ -43,6 +43,7 @@ type recent map[requester][]uint64
 
 func newRecord(origin uint64, nodes int) *record {
 	return &record{
+		Record: control.Record{Nodes: make([][]control.Second, nodes)},
 		origin: origin, rounds: make([][]link.Round, nodes), pages: map[uint64][]control.Page{},
 		waits: map[uint64]control.Wait{}, rejections: recent{}, reads: recent{},
 	}
@@ -58,8 +59,20 @@ func (r *record) bucket(ts uint64) *control.Load {
 	return &r.Load[i]
 }
 
+func (r *record) addSecond(node topology.Node, l control.Load) {
+	seconds := r.Nodes[node]
+	if at := l.At - l.At%(1000*workload.Millisecond); len(seconds) == 0 || seconds[len(seconds)-1].At < at {
+		seconds = append(seconds, control.Second{At: at})
+	}
+	s := &seconds[len(seconds)-1]
+	s.PagesServed, s.Registrations = s.PagesServed+l.PagesServed, max(s.Registrations, l.Registrations)
+	s.PageTime, s.CatchupTime = s.PageTime+l.PageTime, s.CatchupTime+l.CatchupTime
+	r.Nodes[node] = seconds
+}
+
 func (r *record) add(report *report, shards *topology.Table) {
 	for _, l := range report.Loads {
+		r.addSecond(report.Node, l)
 		sum := r.bucket(l.At)
 		sum.NodePages, sum.NodeTasks = max(sum.NodePages, l.NodePages), max(sum.NodeTasks, l.NodeTasks)
 		sum.Pages += l.Pages
@@ -173,6 +186,10 @@ func (s *server) summary(rpc.None) (control.Record, error) {
 	summary := s.record.Record
 	summary.Load = slices.DeleteFunc(slices.Clone(summary.Load), func(l control.Load) bool { return l.At > complete })
 	summary.PageClasses, summary.ToPullers = maps.Clone(summary.PageClasses), slices.Clone(summary.ToPullers)
+	summary.Nodes = nil
+	for _, seconds := range s.record.Nodes {
+		summary.Nodes = append(summary.Nodes, slices.Clone(seconds))
+	}
 	summary.ClientChanges = int64(len(s.commits))
 	for _, wait := range s.record.waits {
 		wait.For = workload.Duration(max(now, wait.Since) - wait.Since)
