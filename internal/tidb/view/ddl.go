@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -28,15 +29,28 @@ type move struct {
 // moves yields those of a step. was returns a table as it was before that.
 func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move] {
 	holders, owners := make(map[tableName]*fairfeedv1.TableChange), make(map[int64]*fairfeedv1.Table)
-	taken := make(map[tableName]bool)
+	taken, stays := make(map[tableName]bool), make(map[int64]bool)
 	for _, c := range step.Changes {
 		for _, id := range schema.PhysicalIDs(c.Before) {
 			holders[nameOf(c.Before)], owners[id] = c, c.Before
 		}
 		if c.After != nil {
-			taken[nameOf(c.After)] = true
+			taken[nameOf(c.After)], stays[c.After.Id] = true, true
 		}
 	}
+	// A flashback may bring any of these back under an earlier id. One of each kind will do.
+	gone := sync.OnceValue(func() (kinds []view) {
+		seen := make(map[string]bool)
+		for _, c := range step.Changes {
+			if c.Before != nil && !stays[c.Before.Id] {
+				v := was(c.Before)
+				if kind := fmt.Sprint(v.keptColumns(), v.leftOut()); !seen[kind] {
+					seen[kind], kinds = true, append(kinds, v)
+				}
+			}
+		}
+		return kinds
+	})
 	return func(yield func(move) bool) {
 		for _, c := range step.Changes {
 			if c.After == nil {
@@ -57,7 +71,7 @@ func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move
 				}
 			}
 			isToolsSwap := !r.spec.StopsAtSwaps && m.holder.allowed && holder.After != nil && leftover.MatchString(nameOf(holder.After))
-			if r.inherit(&m, c, lenders, isToolsSwap); !yield(m) {
+			if r.inherit(&m, c, lenders, gone, isToolsSwap); !yield(m) {
 				return
 			}
 		}
@@ -65,7 +79,7 @@ func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move
 }
 
 // inherit sets m.heir. lenders had some of its partitions.
-func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isToolsSwap bool) {
+func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, gone func() []view, isToolsSwap bool) {
 	before, entry, unknown := m.before, terms(m.byName.entry), ""
 	from := func(source view, how pairing, verb string) {
 		if r.pass(source, c.After, entry, how); source.name != m.byName.name {
@@ -86,6 +100,9 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, isTo
 	switch {
 	case before.table == nil && c.Snapshot, c.Replaced && !within(schema.PhysicalIDs(c.After), schema.PhysicalIDs(c.Before)):
 		unknown = "a RECOVER, a flashback or a restore has brought it rows"
+		for i := 0; !r.withholds && i < len(gone()); i++ { // It cannot wait to be named.
+			r.pass(gone()[i], c.After, entry, asAltered)
+		}
 	case c.Replaced && r.withholds && m.regainsColumn(): // No command has seen it, so none has said that it would be sent.
 		unknown = "a flashback has brought back a column that it had lost"
 	case before.table == nil:

@@ -699,6 +699,11 @@ func TestATableThatIsRenamedToAShadowsNameKeepsItsRules(t *testing.T) {
 	playHistory(301155, make(map[string]int), t.Fatalf)
 }
 
+func TestAFlashbackToAnEarlierIDKeepsAColumnWithheld(t *testing.T) {
+	playHistory(309156, make(map[string]int), t.Fatalf)
+	playHistory(323968, make(map[string]int), t.Fatalf)
+}
+
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 	const lanes = 4
 	for lane := range uint64(lanes) {
