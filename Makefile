@@ -50,7 +50,7 @@ test-faults: build
 	go test -count=1 -timeout 60m -vet=off -parallel $$(($$(nproc) * 2)) ./test/editions -seeds 400 -cluster-seeds 1000
 
 # Each of these takes minutes on a few cores, so test-faults runs several at once.
-FAULT_RUNS = faults-campaign faults-replicas faults-history-1 faults-history-2 faults-history-3 faults-history-4
+FAULT_RUNS = faults-campaign faults-replicas faults-history-1 faults-history-2 faults-history-3 faults-history-4 faults-history-5
 .PHONY: $(FAULT_RUNS)
 HISTORY = go run ./lab/history/cmd --puller-bin bin/fairfeed
 faults-campaign:
@@ -66,6 +66,8 @@ faults-history-3:
 	$(HISTORY) --seed 4
 faults-history-4:
 	$(HISTORY) --seed 9101 --extras etcd,tables,http,gateway
+faults-history-5:
+	$(HISTORY) --seed 5 --zones
 
 lint:
 	go vet -tags release ./...

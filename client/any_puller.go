@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
+	"github.com/fairfeed/fairfeed/internal/merge"
 )
 
 // A caller that hangs up after hangUpAfter has given up on the puller, as one does that has no deadline to send.
@@ -33,12 +35,15 @@ type anyPuller struct {
 // roster is the pullers that are known, and the one to ask.
 type roster struct {
 	seeds []string
+	zone  string
 	pin   protocol.Pin
 
 	mu     sync.Mutex
 	layout *pullerv1.Layout
 	// all is the seeds, and then the layout's other pullers.
-	all     []string
+	all []string
+	// near is those in its zone.
+	near    []string
 	current int
 }
 
@@ -83,7 +88,7 @@ func (r *roster) learn(layout *pullerv1.Layout) *pullerv1.Layout {
 	if proto.Equal(layout, r.layout) {
 		return r.layout
 	}
-	if r.all = slices.Clone(r.seeds); layout.Version != 0 { // or it has only addresses
+	if r.all, r.near = slices.Clone(r.seeds), merge.PullersIn(layout, r.zone); layout.Version != 0 { // or it has only addresses
 		r.layout = layout
 	}
 	for _, slice := range layout.Slices {
@@ -107,6 +112,21 @@ func (a *anyPuller) skipSilent(ctx context.Context) {
 		}
 		a.failed(address)
 		skipped = append(skipped, address)
+	}
+}
+
+// turnToOwnZone moves on to a puller in the client's zone, if one answers.
+func (a *anyPuller) turnToOwnZone(ctx context.Context) {
+	a.mu.Lock()
+	near := slices.Clone(a.near)
+	a.mu.Unlock()
+	if address, _ := a.pick(); len(near) == 0 || slices.Contains(near, address) {
+		return
+	}
+	if address := near[rand.IntN(len(near))]; a.pool.Ping(ctx, address, pingLimit) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.current = max(slices.Index(a.all, address), 0)
 	}
 }
 

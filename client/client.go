@@ -40,6 +40,8 @@ type Config struct {
 	TLS *tls.Config
 	// Token is sent with every call.
 	Token string
+	// Zone, if set, is the consumer's, as the pullers there have it in --zone. Streams then read from those while that is as fresh.
+	Zone string
 	// DialOptions are added to every connection.
 	DialOptions []grpc.DialOption
 }
@@ -79,6 +81,7 @@ func New(config Config) (*Client, error) {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
 	}
 	pullers := newRoster(config.Addrs)
+	pullers.zone = config.Zone
 	return newClient(pullers, append(options, pullers.pin.DialOptions()...)), nil
 }
 

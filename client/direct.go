@@ -67,7 +67,8 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 
 // source lacks only Open.
 func (c *Client) source(name string, memory *budget.Bytes) pipeline.Source {
-	return pipeline.Source{Merge: merge.Config{Cluster: directCluster{merge.Remote{Pool: c.conn.pool}, c, name}, Memory: memory}, ThroughPuller: c.readNarrowed}
+	cluster := directCluster{merge.Remote{Pool: c.conn.pool}, c, name}
+	return pipeline.Source{Merge: merge.Config{Cluster: cluster, Zone: c.conn.zone, Memory: memory}, ThroughPuller: c.readNarrowed}
 }
 
 // directCluster reads from each puller itself, and asks any of them for the layout.

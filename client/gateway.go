@@ -51,6 +51,7 @@ func (c *Client) tryToFindPullers(ctx context.Context) {
 
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
 func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeRequest, out pipeline.Output) error {
+	c.conn.turnToOwnZone(ctx)
 	patience, explained := c.gatewaySilence, time.Time{}
 	for failures := 1; ; failures++ {
 		address, _ := c.conn.pick()

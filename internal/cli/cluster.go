@@ -106,6 +106,7 @@ func (p page) summary(cluster *fairfeedv1.ClusterStatus) {
 	}))
 	if slices.ContainsFunc(cluster.GetPullers(), func(puller *fairfeedv1.PullerStatus) bool { return puller.GetZone() != "" }) {
 		p.row("Zones:", tally(cluster.GetPullers(), func(puller *fairfeedv1.PullerStatus) string { return fmt.Sprintf("in %q", puller.GetZone()) }))
+		p.row("Between zones:", zoneTraffic(cluster.GetPullers()))
 	}
 	forecast := cluster.GetLossForecast()
 	p.row("Sizing:", monitor.Sizing(forecast)+" "+forecast.GetReason())
@@ -122,6 +123,21 @@ func (p page) summary(cluster *fairfeedv1.ClusterStatus) {
 	for _, trouble := range monitor.PullerTroubles(cluster.GetPullers()) {
 		p.row("Trouble:", trouble)
 	}
+}
+
+func zoneTraffic(pullers []*fairfeedv1.PullerStatus) string {
+	var store, peers, consumers, snapshots, changes float64
+	for _, puller := range pullers {
+		t := puller.GetZoneTraffic()
+		store, peers, consumers = store+t.GetStore(), peers+t.GetPullers(), consumers+t.GetConsumers()
+		snapshots, changes = snapshots+t.GetSnapshots(), changes+t.GetChanges()
+	}
+	rate := func(bytes float64) string { return humanize.Bytes(uint64(bytes)) + "/s" }
+	text := fmt.Sprintf("%s with the store, %s among pullers, %s with consumers. Snapshots are %s", rate(store), rate(peers), rate(consumers), rate(snapshots))
+	if changes > 0 {
+		text += fmt.Sprintf(", and the rest is %.1f times the changes", max(store+peers+consumers-snapshots, 0)/changes)
+	}
+	return text
 }
 
 // tally counts the pullers of each kind, as in "47 serving, 1 unreachable".

@@ -47,6 +47,7 @@ no token of its own: it passes each caller's on to the pullers.`,
 	flags.StringSliceVarP(&o.pullers.servers, "server", "s", nil, "some pullers' `addresses`, separated by commas; the others are learned from them")
 	flags.BoolVar(&o.pullers.tls, "tls", false, "call the pullers over TLS, with the system's authorities; implied by --ca")
 	flags.StringVar(&o.pullers.ca, "ca", "", "PEM `file` of the authority that signed the pullers' certificates")
+	flags.StringVar(&o.gateway.Zone, "zone", "", "`name` of this machine's zone, whose pullers it then prefers")
 	flags.Var((*byteSize)(&o.gateway.MemoryLimit), "memory-limit", "memory to stay within")
 	flags.StringVar(&o.gateway.DataDir, "data-dir", "", "`directory` for transactions that outgrow memory (default in the system's temporary one)")
 	flags.Var((*byteSize)(&o.gateway.DiskLimit), "disk-limit", "disk to stay within")
@@ -58,7 +59,7 @@ func (o *gatewayOptions) validate() (err error) {
 	if len(o.pullers.servers) == 0 {
 		return usagef("missing --server, the address of a puller")
 	}
-	if err := checkMemoryLimit(o.gateway.MemoryLimit); err != nil {
+	if err := cmp.Or(checkMemoryLimit(o.gateway.MemoryLimit), checkZone(o.gateway.Zone)); err != nil {
 		return err
 	}
 	o.gateway.TLS, err = o.pullers.transport()

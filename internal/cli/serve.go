@@ -57,7 +57,7 @@ Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 	flags.StringSliceVar(&o.puller.Etcd, "etcd", nil, "`addresses` of the etcd that keeps subscriptions (default: the one inside --pd)")
 	o.port.addFlags(flags, "puller", "127.0.0.1:7480")
 	flags.StringVar(&o.port.server.Advertise, "advertise-addr", "", "`address` at which pullers and consumers reach this one (default: from --listen)")
-	flags.StringVar(&o.puller.Zone, "zone", "", "`name` shared by the pullers that may fail together; pullers in other zones take over from them")
+	flags.StringVar(&o.puller.Zone, "zone", "", "`name` of this machine's zone, as in the store's labels; bytes stay in it where they can, and other zones take over from it")
 	flags.StringVar(&o.puller.DataDir, "data-dir", "", "`directory` for the change log, which is only a cache, and the notes that show a restore of PD (default: in the user's cache directory)")
 	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per storage node, for the whole cluster")
 	flags.StringVar(&o.puller.ResourceGroup, "resource-group", "", "`name` of the store's resource group whose priority snapshot reads get")
@@ -89,6 +89,13 @@ func (o *serveOptions) parseStandby(text string) error {
 
 const maxZoneBytes = 128
 
+func checkZone(zone string) error {
+	if len(zone) > maxZoneBytes || !utf8.ValidString(zone) {
+		return usagef("--zone must be text of at most %d bytes", maxZoneBytes)
+	}
+	return nil
+}
+
 // addStoreFlags adds those that say how to treat the store at --pd.
 func addStoreFlags(flags *pflag.FlagSet, config *puller.Config) {
 	flags.StringVar(&config.StoreTLS.CA, "store-ca", "", "`file` of authorities that verify the store and etcd; needs the next two")
@@ -117,12 +124,10 @@ func (o *serveOptions) validate() error {
 	switch {
 	case o.puller.ScanCap < 1:
 		return usagef("--scan-cap must be at least 1")
-	case len(o.puller.Zone) > maxZoneBytes || !utf8.ValidString(o.puller.Zone):
-		return usagef("--zone must be text of at most %d bytes", maxZoneBytes)
 	case o.puller.HoldTTL < time.Second:
 		return usagef("--hold-ttl must be at least 1s")
 	}
-	if err := cmp.Or(checkMemoryLimit(o.puller.MemoryLimit), o.sinks.validate()); err != nil {
+	if err := cmp.Or(checkMemoryLimit(o.puller.MemoryLimit), checkZone(o.puller.Zone), o.sinks.validate()); err != nil {
 		return err
 	}
 	return normalizeEndpoints("--etcd", o.puller.Etcd, o.puller.StoreTLS.CA != "")

@@ -53,6 +53,8 @@ var errStopping = status.Error(codes.Unavailable, "the gateway is stopping")
 type Config struct {
 	// Pullers lists some of the cluster's. The others are learned from them.
 	Pullers []string
+	// Zone, if set, is that of the gateway's machine.
+	Zone string
 	// TLS, if nil, means that the pullers are called in plain text.
 	TLS                    *tls.Config
 	MemoryLimit, DiskLimit int64
@@ -76,7 +78,9 @@ type Gateway struct {
 
 // New returns a gateway, which connects when it is first called. It sets the runtime's memory limit.
 func New(config Config) (*Gateway, error) {
-	clients, err := newClients(client.Config{Addrs: config.Pullers, TLS: config.TLS, DialOptions: []grpc.DialOption{peers.RelayWindow(config.MemoryLimit)}})
+	clients, err := newClients(client.Config{
+		Addrs: config.Pullers, Zone: config.Zone, TLS: config.TLS, DialOptions: []grpc.DialOption{peers.RelayWindow(config.MemoryLimit)},
+	})
 	if err != nil {
 		return nil, err
 	}

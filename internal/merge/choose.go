@@ -143,7 +143,7 @@ func insists(owner, here answer, at place, insisted bool) bool {
 
 // choose asks the pullers that could serve the piece, and returns the one to read from.
 func (p *piece) choose(ctx context.Context, at func() place) string {
-	candidates := p.candidates()
+	candidates := p.candidates(at().home)
 	other := func(s *fairfeedv1.Slice) bool { return s.Pullers[0] != p.puller }
 	if len(candidates) == 1 && !slices.ContainsFunc(p.merger.layouts.current.Load().Slices, other) {
 		return p.puller
@@ -165,7 +165,7 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 		}
 	}
 	p.heldAtPuller = answers[current].ProbeResponse != nil && answers[current].ResolvedTs < tso.Add(latest.progress.TS, trailsAfter)
-	p.insists = insists(answers[0], answers[current], latest, p.insists)
+	p.insists = insists(answers[max(slices.Index(candidates, p.owner()), 0)], answers[current], latest, p.insists)
 	best, mustLast := pick(answers, current, latest)
 	forRoom := mustLast && latest.scanning && answers[best].outscans(answers[current])
 	if mustLast {
@@ -189,10 +189,11 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	return candidates[best]
 }
 
-// candidates lists the slice's pullers, and then the present one if it is not among them, as those may not be ready.
+// candidates lists home, the slice's pullers, and then the present one if it is not among them, as those may not be ready.
 // The longer none of them answers, the more owners of the following slices are added. So all streams settle on the same substitute.
-func (p *piece) candidates() []string {
-	candidates := slices.Clone(*p.pullers.Load())
+func (p *piece) candidates(home string) []string {
+	others := slices.DeleteFunc(slices.Clone(*p.pullers.Load()), func(puller string) bool { return puller == home })
+	candidates := append([]string{home}, others...)
 	if !slices.Contains(candidates, p.puller) {
 		candidates = append(candidates, p.puller)
 	}
@@ -225,7 +226,7 @@ func (p *piece) probe(ctx context.Context, candidates []string, current int, lat
 	}
 	answers := make([]answer, len(candidates))
 	ask := func(i int) {
-		leg, handicap := p.leg(at), p.merger.record.Handicap(candidates[i])
+		leg, handicap := p.leg(candidates[i], at), p.merger.record.Handicap(candidates[i])
 		leg.Away = i < current
 		leg.Outrun = leg.Away && handicap > 0 && !at.stalled && !at.scanning || i == current && p.trails(at)
 		response, err := p.merger.Cluster.Probe(ctx, candidates[i], leg)

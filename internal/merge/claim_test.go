@@ -29,7 +29,7 @@ type largeRowPuller struct {
 }
 
 func (largeRowPuller) Read(stream pullerv1.Puller_ReadServer) error {
-	frames, err := packing.Frames(&pullerv1.ReadResponse{Changes: largeRow}, false)
+	frames, err := packing.Frames(&pullerv1.ReadResponse{Changes: largeRow}, packing.Options{})
 	for i := 0; i < len(frames) && err == nil; i++ {
 		frame := new(pullerv1.ReadResponse)
 		frame.ProtoReflect().SetUnknown(frames[i].(mem.Buffer).ReadOnlyData())
@@ -63,7 +63,7 @@ func TestARelayReceivesALargeMessageOnlyOnceItHasRoom(t *testing.T) {
 		claim := new(lateClaim)
 		ctx, cancel := context.WithCancel(budget.WithClaims(t.Context(), func() budget.Claim { return claim }))
 		defer cancel()
-		err := Remote{pool}.Read(ctx, scheme+"a", new(pullerv1.ReadRequest), func(message *pullerv1.ReadResponse) error {
+		err := Remote{Pool: pool}.Read(ctx, scheme+"a", new(pullerv1.ReadRequest), func(message *pullerv1.ReadResponse) error {
 			if !bytes.Equal(message.Changes, largeRow) || claim.bytes < len(largeRow) {
 				t.Errorf("%d bytes came, under a claim of %d", len(message.Changes), claim.bytes)
 			}

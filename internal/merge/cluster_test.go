@@ -50,6 +50,8 @@ type condition struct {
 	// full has it refuse new legs, once they have waited for fullWait.
 	full     bool
 	fullWait time.Duration
+	// brittle has it answer probes, and fail every leg.
+	brittle bool
 }
 
 // fakeCluster serves legs, as package leg promises to, from a store whose
@@ -61,6 +63,8 @@ type fakeCluster struct {
 	commits map[string][]uint64
 	// live has its legs say that they are established.
 	rolling, live bool
+	// zones goes into each layout.
+	zones []*pullerv1.Zone
 	// A leg breaks at one message in breakEvery, skips one commit in invertEvery, and replays a key after one message in gapEvery; 0 is never.
 	breakEvery, invertEvery, gapEvery int
 
@@ -132,7 +136,7 @@ func (c *fakeCluster) keysIn(r keys.Range) (found []string) {
 
 // cut publishes a layout whose slices meet at the given keys, with a list of pullers for each.
 func (c *fakeCluster) cut(at []int, pullers ...[]string) {
-	layout, r := new(pullerv1.Layout), keys.Range{}
+	layout, r := &pullerv1.Layout{Zones: c.zones}, keys.Range{}
 	for i, listed := range pullers {
 		r = (keys.Range{Start: r.End, End: keys.Infinity})
 		if i < len(at) {
@@ -209,6 +213,9 @@ func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1
 	if c.locked(func() { state = c.pullers[puller] }); state.full {
 		wait.Sleep(ctx, state.fullWait)
 		return status.Error(codes.Unavailable, "no memory")
+	}
+	if state.brittle {
+		return errUnavailable
 	}
 	c.locked(func() { c.open[puller]++ })
 	defer c.locked(func() { c.open[puller]-- })

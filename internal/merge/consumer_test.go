@@ -26,6 +26,7 @@ type consumer struct {
 	memory  *budget.Bytes
 	// It stalls at one batch in stallEvery.
 	stallEvery int
+	zone       string
 
 	// got lists each key's timestamps, beginning with its snapshot row's.
 	got map[string][]uint64
@@ -53,7 +54,7 @@ func (c *consumer) read(ctx context.Context, until time.Duration) error {
 	c.floor, c.scanning = now(), len(c.at.Unscanned) > 0
 	layout, _ := c.cluster.Layout(ctx, 0)
 	err := Run(ctx, Config{
-		Cluster: c.cluster, Memory: c.memory, Changes: c.changes,
+		Cluster: c.cluster, Zone: c.zone, Memory: c.memory, Changes: c.changes,
 		Plan: &pullerv1.Plan{
 			Reader: &pullerv1.Reader{Name: "orders"}, Ranges: c.cluster.ranges.Proto(), Layout: layout,
 			ResumeTs: c.at.TS, Unscanned: c.at.Unscanned.Proto(), WatermarkFloor: c.floor, Rolling: c.cluster.rolling,

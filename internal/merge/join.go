@@ -93,7 +93,7 @@ func (m *merger) joinSteady(ctx context.Context, heard *piece) {
 		return
 	}
 	heard.merged.steadySince = now
-	steady := slices.DeleteFunc(slices.Clone(m.pieces), func(p *piece) bool { return p.merged.steadyBytes == 0 || p.owner() != heard.owner() })
+	steady := slices.DeleteFunc(slices.Clone(m.pieces), func(p *piece) bool { return p.merged.steadyBytes == 0 || p.path() != heard.path() })
 	slices.SortFunc(steady, func(a, b *piece) int { return cmp.Compare(a.merged.steadyBytes, b.merged.steadyBytes) })
 	n := 0
 	for bytes := 0; n < len(steady) && bytes+steady[n].merged.steadyBytes <= maxJoinedBytes; n++ {
@@ -119,7 +119,7 @@ func (m *merger) join(parents []*piece) {
 	}
 	joined := m.newPiece(ranges, progress{})
 	joined.members, joined.puller, joined.progress.lostNodes = members, parents[0].puller, parents[0].progress.lostNodes
-	joined.pullers.Store(&[]string{joined.puller})
+	joined.pullers.Store(parents[0].pullers.Load())
 	for _, p := range parents {
 		for _, span := range p.spans() {
 			joined.progress.absorb(&p.progress, span)
@@ -151,7 +151,7 @@ func (m *merger) separateOutdated(layout *pullerv1.Layout) {
 		for _, member := range joined.members {
 			for _, slice := range layout.Slices {
 				span := keys.FromProto(slice.Range)
-				if span.Contains(member.span.Start) && slice.Pullers[0] == joined.owner() && slices.Equal(m.ranges.Clip(span), member.ranges) {
+				if span.Contains(member.span.Start) && m.pathTo(layout, slice.Pullers) == joined.path() && slices.Equal(m.ranges.Clip(span), member.ranges) {
 					member.pullers.Store(&slice.Pullers)
 					current++
 				}

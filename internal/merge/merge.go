@@ -41,6 +41,8 @@ type Config struct {
 	// Ranges, if set, may return a copy of a plan's ranges that many streams share.
 	Ranges  func(*pullerv1.Plan) keys.Set
 	Cluster Cluster
+	// Zone, if set, is the reader's. It then prefers the pullers there.
+	Zone string
 	// Memory bounds the record of delivered changes. When it runs out, the next change of leg is a rewind.
 	Memory *budget.Bytes
 	// Plain says that the consumer's library may refuse a large message. A position that would be one owes some scanned keys again.

@@ -51,9 +51,10 @@ func TestPromisesHoldInHostileHistories(t *testing.T) {
 		memoryBytes                         int64
 		breakEvery, invertEvery, stallEvery int
 		gapEvery, reconnects                int
-		rewinds, mayRewind, rolling         bool
+		rewinds, mayRewind, rolling, zones  bool
 	}{
 		"recuts and failures":  {memoryBytes: plenty},
+		"zones":                {memoryBytes: plenty, breakEvery: 50, gapEvery: 20, zones: true},
 		"brittle legs":         {memoryBytes: plenty, breakEvery: 8},
 		"slow consumer":        {memoryBytes: plenty, breakEvery: 50, stallEvery: 30},
 		"reconnections":        {memoryBytes: plenty, breakEvery: 50, reconnects: 12},
@@ -78,7 +79,9 @@ func TestPromisesHoldInHostileHistories(t *testing.T) {
 						cluster.breakEvery, cluster.invertEvery, cluster.rolling = kind.breakEvery, kind.invertEvery, kind.rolling
 						cluster.gapEvery = kind.gapEvery
 						consumer := newConsumer(cluster, kind.memoryBytes)
-						consumer.stallEvery = kind.stallEvery
+						if consumer.stallEvery = kind.stallEvery; kind.zones {
+							cluster.zones, cluster.live, consumer.zone = threeZones, true, "east"
+						}
 						var faults sync.WaitGroup
 						faults.Go(func() { cluster.misbehave(t.Context()) })
 						t.Cleanup(faults.Wait)

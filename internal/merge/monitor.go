@@ -44,7 +44,8 @@ func (b *betterPuller) Error() string { return "moving to " + b.address }
 type place struct {
 	progress              keys.Progress
 	established, scanning bool
-	// away says that it does not read from its slice's owner.
+	// home is the puller that it prefers, and away says that it reads from another.
+	home               string
 	away, movedForRoom bool
 	probeRest          time.Duration
 	lostNodes          uint32
@@ -66,9 +67,10 @@ func (at place) watched() bool { return at.away || at.scanning }
 func (at place) silentTooLong() bool { return at.silent > goneAfter }
 
 func (p *piece) place() place {
+	home := p.home()
 	return place{
-		progress: p.progress.Progress, established: p.progress.established, scanning: len(p.progress.unscanned) > 0,
-		away: p.puller != p.owner(), probeRest: p.progress.probeRest, lostNodes: p.progress.lostNodes, lostAfter: max(p.lostAfter, deadAfter),
+		home: home, progress: p.progress.Progress, established: p.progress.established, scanning: len(p.progress.unscanned) > 0,
+		away: p.puller != home, probeRest: p.progress.probeRest, lostNodes: p.progress.lostNodes, lostAfter: max(p.lostAfter, deadAfter),
 	}
 }
 

@@ -147,6 +147,7 @@ func (p *piece) run(ctx context.Context) error {
 			failures++
 			cause := FailingPuller(p.puller, err)
 			_ = p.hand(ctx, report{message: &pullerv1.ReadResponse{WaitingFor: cause}, scanning: len(p.progress.unscanned) > 0}) // fails only with ctx
+			p.leaveFailingHome(failures)
 		}
 		p.merger.layouts.refresh()
 		reopenBackoff.Sleep(ctx, failures)
@@ -199,10 +200,10 @@ func (p *piece) read(ctx context.Context) (place, error) {
 	return last, err
 }
 
-func (p *piece) leg(at place) *pullerv1.Leg {
+func (p *piece) leg(puller string, at place) *pullerv1.Leg {
 	leg := &pullerv1.Leg{
 		Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: at.progress.TS, Ahead: at.progress.Ahead.Proto(), Established: at.established,
-		Selection: p.selection.Load(), Insists: p.insists,
+		Selection: p.selection.Load(), Insists: p.insists, Zone: p.merger.Zone, Near: puller == at.home && puller != p.owner(),
 	}
 	for _, member := range p.members {
 		leg.Spans = append(leg.Spans, member.span.Proto())
@@ -212,7 +213,7 @@ func (p *piece) leg(at place) *pullerv1.Leg {
 
 func (p *piece) request() *pullerv1.ReadRequest {
 	return &pullerv1.ReadRequest{
-		Leg: p.leg(p.place()), Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
+		Leg: p.leg(p.puller, p.place()), Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
 		Rolling: p.merger.Plan.Rolling && len(p.merger.exact) == 0, MinPageTs: p.progress.highTS, Remembers: p.progress.begun,
 	}
 }

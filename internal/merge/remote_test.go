@@ -95,7 +95,7 @@ func overGRPC(t *testing.T, pause time.Duration, steps func(_ *testing.T, _ *fak
 		}))...)
 		defer pool.Close()
 		time.AfterFunc(25*time.Second, func() { steps(t, c, pullers["a"]) })
-		c.runAMinute(t, func(_ context.Context, config *Config) { config.Cluster = remoteCluster{Remote{pool}, c} })
+		c.runAMinute(t, func(_ context.Context, config *Config) { config.Cluster = remoteCluster{Remote{Pool: pool}, c} })
 	})
 }
 

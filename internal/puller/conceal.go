@@ -58,5 +58,5 @@ func addressesIn(layout *pullerv1.Layout) *pullerv1.Layout {
 		all = append(all, slice.Pullers...)
 	}
 	slices.Sort(all)
-	return &pullerv1.Layout{Slices: []*fairfeedv1.Slice{{Range: keys.Everything.Proto(), Pullers: slices.Compact(all)}}}
+	return &pullerv1.Layout{Zones: layout.GetZones(), Slices: []*fairfeedv1.Slice{{Range: keys.Everything.Proto(), Pullers: slices.Compact(all)}}}
 }

@@ -85,8 +85,8 @@ func askEtcd(ctx context.Context, conn *grpc.ClientConn) (etcdID, error) {
 func (p *Puller) storeConfig() tikv.Config {
 	config := &p.config
 	return tikv.Config{
-		PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, AllowedReleases: config.AllowedReleases,
-		Dial: p.sockets.Dial, Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
+		PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, AllowedReleases: config.AllowedReleases, Zone: config.Zone,
+		Dial: p.dialNode, Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
 	}
 }
 

@@ -36,7 +36,7 @@ func newGateway(p *Puller, service *admin.Service) *gateway {
 		Service: service, consumers: p.consumers, narrow: p.narrowing, memory: budget.New(p.bufferShare(gatewayShare)),
 		shedder: &shedder{logger: p.config.Logger}, shedCause: p.shedCause,
 		sorting: pipeline.Sorting{Memory: budget.New(p.bufferShare(gatewayShare) / 2), Disk: p.backfill.Disk},
-		cluster: gatewayCluster{self: p.config.Advertise, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
+		cluster: gatewayCluster{self: p.config.Advertise, zone: p.config.Zone, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
 	}
 }
 
@@ -63,7 +63,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 		return relay.Send(func() error { return stream.Send(event) })
 	}
 	source := pipeline.Source{
-		Merge: merge.Config{Ranges: g.shareRanges, Cluster: cluster, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0},
+		Merge: merge.Config{Ranges: g.shareRanges, Cluster: cluster, Zone: cluster.zone, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0},
 		Open:  g.consumers.open, Sorting: g.sorting, Narrow: g.narrow,
 	}
 	run := func(send lease.Send) error { return source.Run(ctx, request, plan, pipeline.ToMessages(send)) }
@@ -105,11 +105,11 @@ func (g *gateway) shareRanges(plan *pullerv1.Plan) keys.Set {
 
 // gatewayCluster reaches this puller's own legs without a connection.
 type gatewayCluster struct {
-	self    string
-	local   *leg.Service
-	relay   *leg.Relay
-	remote  merge.Remote
-	sockets *headroom.Sockets
+	self, zone string
+	local      *leg.Service
+	relay      *leg.Relay
+	remote     merge.Remote
+	sockets    *headroom.Sockets
 }
 
 func (c gatewayCluster) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -55,10 +54,8 @@ func (p *Puller) declines(span keys.Range, insists bool) error {
 	if !noRoom && (insists || !own.Late()) {
 		return nil
 	}
-	view := p.member.View()
-	holds := func(slice *fairfeedv1.Slice) bool { return keys.FromProto(slice.Range).Contains(span.Start) }
-	owner := view.Layout.Slices[slices.IndexFunc(view.Layout.Slices, holds)].Pullers[0]
-	if p.firstCopies(view).Contains(span.Start) || !own.Declines(p.health.Of(owner), noRoom) {
+	owner := p.sliceAt(span.Start).Pullers[0]
+	if p.firstCopies(p.member.View()).Contains(span.Start) || !own.Declines(p.health.Of(owner), noRoom) {
 		return nil
 	}
 	return status.Errorf(codes.Unavailable, "the puller is behind, and leaves these keys to their owner %s", owner)

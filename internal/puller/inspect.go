@@ -159,7 +159,7 @@ func (p *Puller) status(standby *standbyState) *fairfeedv1.PullerStatus {
 		Address: p.config.Advertise, Version: p.config.Version, Draining: p.draining.Load(),
 		Shards: p.feed.Count(inUse), ResolvedTs: p.feed.Checkpoint(inUse), ChangesPerSecond: p.feed.ChangesPerSecond(inUse),
 		StandbyShards: p.feed.Count(p.feed.Standby()), StandbyShortage: standby.shortage,
-		LogMemoryBytes: uint64(log.MemoryBytes), LogDiskBytes: uint64(log.DiskBytes),
+		LogMemoryBytes: uint64(log.MemoryBytes), LogDiskBytes: uint64(log.DiskBytes), ZoneTraffic: p.traffic.rates.Load(),
 	}
 	if p.health.Slow(p.config.Advertise) {
 		status.Slow = p.health.Of(p.config.Advertise).Cause

@@ -39,7 +39,7 @@ func (p *Puller) newSinkHost(sixteenths int64, disk *scratch.Disk) *sink.Host {
 		sixteenths = 0
 	}
 	return sink.New(sink.Config{
-		Self: config.Advertise, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Peer: p.peers.Conn, ReadPrevious: p.store.ReadPrevious,
+		Self: config.Advertise, Zone: config.Zone, Catalog: sinkCatalog{p.catalog}, Etcd: p.etcd, Peer: p.peers.Conn, ReadPrevious: p.store.ReadPrevious,
 		Pullers: func(ctx context.Context) ([]string, error) { return cluster.Addresses(ctx, p.etcd) }, DialOptions: config.PeerOptions,
 		Environment: destination.Environment{
 			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"), StoreID: p.store.ClusterID(),

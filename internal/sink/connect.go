@@ -31,7 +31,7 @@ func (h *Host) Connect(ctx context.Context, options ...grpc.DialOption) (*client
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Addrs: addresses, DialOptions: slices.Concat(options, h.DialOptions)})
+	return client.New(client.Config{Addrs: addresses, Zone: h.Zone, DialOptions: slices.Concat(options, h.DialOptions)})
 }
 
 func (h *Host) lookUpPullers(ctx context.Context) ([]string, error) {

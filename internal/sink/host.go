@@ -113,6 +113,8 @@ type Config struct {
 	Pullers     func(context.Context) ([]string, error)
 	DialOptions []grpc.DialOption
 	Peer        func(address string) grpc.ClientConnInterface
+	// Zone is the process's, or empty.
+	Zone string
 	// ReadPrevious gives changes their previous values, from the store.
 	ReadPrevious func(context.Context, []*client.Change) error
 	destination.Environment

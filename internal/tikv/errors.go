@@ -22,6 +22,7 @@ const (
 	EpochNotMatch   Reason = "epoch_not_match"
 	ShardNotFound   Reason = "region_not_found"
 	PeerMismatch    Reason = "mismatch_peer_id"
+	DataIsNotReady  Reason = "data_is_not_ready"
 	Busy            Reason = "server_is_busy"
 	Congested       Reason = "congested"
 	Duplicate       Reason = "duplicate_request"

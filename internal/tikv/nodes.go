@@ -40,6 +40,8 @@ type Node struct {
 	Address string
 	// Release is TiKV's, such as 8.5.8.
 	Release string
+	// Zone is from its labels, and may be empty.
+	Zone string
 }
 
 // Nodes lists the storage nodes.
@@ -51,9 +53,10 @@ func (s *Store) Nodes(ctx context.Context) ([]Node, error) {
 	var nodes []Node
 	for _, store := range stores {
 		if !slices.ContainsFunc(store.GetLabels(), marksTiFlash) {
-			nodes = append(nodes, Node{ID: store.GetId(), Address: store.GetAddress(), Release: store.GetVersion()})
+			nodes = append(nodes, Node{ID: store.GetId(), Address: store.GetAddress(), Release: store.GetVersion(), Zone: zoneOf(store)})
 		}
 	}
+	s.noteZones(nodes)
 	return nodes, nil
 }
 

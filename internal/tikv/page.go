@@ -45,6 +45,7 @@ const (
 type pageDecoder struct {
 	request *PageRequest
 	page    Page
+	size    int
 	// last is where the last row begins in page.Changes, and valueLeft how much of its value is to come.
 	last, valueLeft int
 	// held is a pair whose value has not yet begun, or all from the first thing that is no plain pair.
@@ -53,7 +54,7 @@ type pageDecoder struct {
 
 // Begin takes the size of the whole response.
 func (d *pageDecoder) Begin(size int) {
-	if size > 0 {
+	if d.size = size; size > 0 {
 		d.page.Changes = bufpool.Get(size + min(d.request.MaxRows, size/minPairBytes)*rowGrowthBytes)
 	}
 }

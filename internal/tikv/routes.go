@@ -34,11 +34,19 @@ type Route struct {
 	Peer uint64
 	// RoundedEnd says that the shard's own end is no encoded key, and lies just before that of Range.
 	RoundedEnd bool
+	// Follower says that Node does not lead the shard. It serves only pages, and only as of its safe timestamp or before.
+	Follower bool
 }
 
 // Lookup returns, in key order, the routes of the first limit shards that
 // overlap set, and the keys that it did not get to. There may be holes.
 func (s *Store) Lookup(ctx context.Context, set keys.Set, limit int) (routes []Route, rest keys.Set, err error) {
+	return s.lookup(ctx, set, limit, func(region *router.Region) *metapb.Peer { return region.Leader })
+}
+
+func (s *Store) lookup(
+	ctx context.Context, set keys.Set, limit int, choose func(*router.Region) *metapb.Peer,
+) (routes []Route, rest keys.Set, err error) {
 	limit = min(limit, MaxLookup)
 	asked := set[:min(len(set), MaxLookup)]
 	if len(asked) == 0 {
@@ -56,7 +64,8 @@ func (s *Store) Lookup(ctx context.Context, set keys.Set, limit int) (routes []R
 	routes = make([]Route, 0, len(regions))
 	var previous Route
 	for _, region := range regions {
-		route := newRoute(region.Meta, region.Leader)
+		route := newRoute(region.Meta, choose(region))
+		route.Follower = route.Node != region.Leader.GetStoreId()
 		switch {
 		case len(routes) > 0 && route.Range.Start < previous.Range.End:
 			continue // listed again for another range

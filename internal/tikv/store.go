@@ -68,6 +68,8 @@ type Config struct {
 	ResourceGroup string
 	// AllowedReleases are releases of TiKV that are followed although CheckReleases would refuse them.
 	AllowedReleases []string
+	// Zone, if set, is the caller's.
+	Zone string
 	// Dial, if set, makes the connections to storage nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Room, if set, bounds the large messages that all feeds hold at once.
@@ -90,6 +92,9 @@ type Store struct {
 	lackedGCState atomic.Pointer[time.Time]
 	// hasKeyspaces is nil until a node has said whether it runs API v2.
 	hasKeyspaces atomic.Pointer[bool]
+	// zones has the nodes that have one, as of the last call of Nodes.
+	zones        atomic.Pointer[map[uint64]Node]
+	farPageBytes atomic.Int64
 
 	mu struct {
 		sync.Mutex
@@ -150,6 +155,7 @@ func Connect(ctx context.Context, cfg Config) (*Store, error) {
 	}))
 	s.clusterID = s.pd.GetClusterID(ctx)
 	s.mu.nodes = make(map[uint64]*nodeClient)
+	s.noteZones(nil)
 	s.safepoints.read = func() (uint64, error) { return s.readSafepoint(life) }
 	if err := s.checkVersion(ctx); err != nil {
 		s.Close()

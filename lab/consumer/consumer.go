@@ -24,7 +24,9 @@ type Config struct {
 	// Pullers are tried in this order.
 	Pullers []string
 	// Far holds the IP addresses and ports of those in other zones.
-	Far     []string
+	Far []string
+	// Zone is its own, or empty.
+	Zone    string
 	Name    string
 	Part    int
 	Gateway bool
@@ -80,7 +82,7 @@ func New(config Config) *Consumer {
 		config:  config,
 		checker: config.Checker,
 		limiter: rate.NewLimiter(rate.Inf, 1),
-		saved:   target{Pullers: config.Pullers, Far: config.Far, Name: config.Name, Part: uint32(config.Part), Gateway: config.Gateway, OrderByTable: config.OrderByTable},
+		saved:   target{Pullers: config.Pullers, Far: config.Far, Zone: config.Zone, Name: config.Name, Part: uint32(config.Part), Gateway: config.Gateway, OrderByTable: config.OrderByTable},
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 type target struct {
 	// Pullers are tried in this order.
 	Pullers, Far []string
+	Zone         string
 	Name         string
 	Part         uint32
 	Gateway      bool
@@ -59,7 +60,7 @@ type direct struct {
 }
 
 func openDirect(ctx context.Context, t target, transport grpc.DialOption) (source, error) {
-	c, err := client.New(client.Config{Addrs: t.Pullers, DialOptions: []grpc.DialOption{transport}})
+	c, err := client.New(client.Config{Addrs: t.Pullers, Zone: t.Zone, DialOptions: []grpc.DialOption{transport}})
 	if err != nil {
 		return nil, err
 	}

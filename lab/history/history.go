@@ -52,7 +52,9 @@ type Options struct {
 	ChangeRates bool
 	// HotStandby has each puller follow the slices that it is heir to.
 	HotStandby bool
-	Extras     extras.Set
+	// Zones spreads the nodes, pullers and consumers over three.
+	Zones  bool
+	Extras extras.Set
 }
 
 // Report is the outcome of a run.
@@ -81,7 +83,7 @@ func (o Options) losesEtcd() bool { return o.Extras.Has(extras.Etcd) && o.Upgrad
 // setting derives what stays fixed during a run. Thirty seeds in a row cover every combination.
 func (o Options) setting() rig.Config {
 	config := rig.Config{Seed: o.Seed, Dir: o.Dir, PullerBin: o.PullerBin, UpgradeFrom: o.UpgradeFrom, Shards: o.Shards, Hold: 24 * time.Hour, LongestFault: o.LongestFault}
-	config.RKeys, config.Slow = o.Extras.Has(extras.RKeys), o.Extras.Has(extras.Slow)
+	config.RKeys, config.Slow, config.Zones = o.Extras.Has(extras.RKeys), o.Extras.Has(extras.Slow), o.Zones
 	config.Database = o.Extras.Has(extras.Postgres)
 	if o.Extras.Has(extras.Sinks) || config.Database {
 		config.SinkDir = filepath.Join(o.Dir, "sinks")
@@ -160,7 +162,7 @@ func (r *run) play(ctx context.Context) (err error) {
 func (r *run) fleetConfig() consumers.Config {
 	config := consumers.Config{
 		Seed: r.Seed, Subscriptions: r.Subscriptions, Extras: r.Extras, Spread: r.Duration * 3 / 4, FlapRows: flapRowsPerWriter * (r.Writers + 1),
-		Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut, UpgradeFrom: r.UpgradeFrom, Program: r.PullerBin,
+		Zone: r.setting.Zone(0), Pullers: r.rig.Pullers, AdminPullers: r.rig.Uncut, UpgradeFrom: r.UpgradeFrom, Program: r.PullerBin,
 		SinkDir: r.setting.SinkDir, Database: r.rig.Database, DatabaseFailedSince: r.rig.DatabaseFailedSince,
 		Keys: r.store.Keys, FirstTS: r.store.FirstTS, Retention: rig.Retention, HoldsLapse: r.history.HoldsLapse, ChangeRates: r.ChangeRates,
 		Now: r.store.Now, SafePoint: r.rig.SafePoint, Note: r.note, AwaitThaw: r.rig.AwaitThaw, LedgerKept: r.rig.LedgerKept, StampsKept: r.rig.StampsKept,

@@ -23,7 +23,11 @@ func (r *consumerRole) planSidecar(c *reader) {
 	}
 	name := fmt.Sprintf("gateway-%d-%d", c.trace.Serial, c.trace.Part)
 	c.sidecar = &sidecar{address: address, service: r.newService(name, func() *exec.Cmd {
-		return withCores(r.labCores(4), r.PullerBin, "gateway", "--server", strings.Join(r.pullersFor(c), ","), "--listen", address)
+		args := []string{"gateway", "--server", strings.Join(r.pullersFor(c), ","), "--listen", address}
+		if zone := r.zoneOf(c); zone != "" {
+			args = append(args, "--zone", zone)
+		}
+		return withCores(r.labCores(4), r.PullerBin, args...)
 	})}
 	c.sidecar.confinements = r.homeOf(c).confinements
 }

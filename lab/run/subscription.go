@@ -202,7 +202,7 @@ func (r *consumerRole) open(c *reader, checking check.Config, created *fairfeedv
 	checking.FirstReceipt = c.latencies.record
 	c.checker = check.New(checking)
 	config := consumer.Config{
-		Pullers: r.pullersFor(c), Far: r.farPullers(c), Name: c.trace.ID, Part: c.trace.Part, Gateway: c.trace.Gateway,
+		Pullers: r.pullersFor(c), Far: r.farPullers(c), Zone: r.zoneOf(c), Name: c.trace.ID, Part: c.trace.Part, Gateway: c.trace.Gateway,
 		Confinements: r.homeOf(c).confinements, Checker: c.checker, Clock: r.clock, OrderByTable: r.scenario.OrderByTable,
 	}
 	if c.sidecar != nil {

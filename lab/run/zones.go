@@ -1,11 +1,13 @@
 package run
 
 import (
+	"cmp"
 	"net"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/lab/judge"
 	"github.com/fairfeed/fairfeed/lab/proxy"
+	"github.com/fairfeed/fairfeed/lab/scenario"
 )
 
 // The bytes that cross zones are counted on the wire: by a proxy where both ends are a puller or the store,
@@ -42,7 +44,15 @@ func (m *machine) crossings(before judge.Crossings) judge.Crossings {
 	return since
 }
 
-// farPullers returns the addresses of those outside a consumer's zone. Consumers are dealt to the zones in turn.
+// zoneOf returns the name of a consumer's zone, or "" if the pullers have none. Consumers are dealt to the zones in turn.
+func (r *consumerRole) zoneOf(c *reader) string {
+	if r.scenario.Pullers.Zones == 0 {
+		return ""
+	}
+	return scenario.ZoneName(c.number % cmp.Or(r.scenario.Store.Zones, r.scenario.Pullers.Zones))
+}
+
+// farPullers returns the addresses of those outside a consumer's zone.
 func (r *consumerRole) farPullers(c *reader) (far []string) {
 	if !r.scenario.MeasuresZones() {
 		return nil

@@ -54,6 +54,8 @@ type Quirks struct {
 	UnencodedBoundary int `yaml:"unencoded_boundary"`
 	// CompressPages makes nodes gzip snapshot pages.
 	CompressPages bool `yaml:"compress_pages"`
+	// CompressFeeds does the same for feeds.
+	CompressFeeds bool `yaml:"compress_feeds"`
 }
 
 // The values of Quirks.RKeyWrites: what a live write to a key that begins with r does to the feed.

@@ -7420,7 +7420,9 @@ type PullerStatus struct {
 	// Why it keeps fewer than it is heir to, if it does.
 	StandbyShortage string `protobuf:"bytes,23,opt,name=standby_shortage,json=standbyShortage,proto3" json:"standby_shortage,omitempty"`
 	// What is slow about it, if it delays changes and another puller does not. Work is then moving away from it.
-	Slow          string `protobuf:"bytes,24,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow string `protobuf:"bytes,24,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Unset if it has no zone.
+	ZoneTraffic   *ZoneTraffic `protobuf:"bytes,40,opt,name=zone_traffic,json=zoneTraffic,proto3" json:"zone_traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7581,6 +7583,93 @@ func (x *PullerStatus) GetSlow() string {
 	return ""
 }
 
+func (x *PullerStatus) GetZoneTraffic() *ZoneTraffic {
+	if x != nil {
+		return x.ZoneTraffic
+	}
+	return nil
+}
+
+// Bytes a second between a puller and other zones, both ways, over 10 s. The pullers' figures add up.
+type ZoneTraffic struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Store   float64                `protobuf:"fixed64,1,opt,name=store,proto3" json:"store,omitempty"`
+	Pullers float64                `protobuf:"fixed64,2,opt,name=pullers,proto3" json:"pullers,omitempty"`
+	// Only those that say their zone, as the Go client, gateways and sinks do.
+	Consumers float64 `protobuf:"fixed64,3,opt,name=consumers,proto3" json:"consumers,omitempty"`
+	// The part of all these that is snapshots.
+	Snapshots float64 `protobuf:"fixed64,4,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// For comparison: the keys and values that are committed in its own slices.
+	Changes       float64 `protobuf:"fixed64,5,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneTraffic) Reset() {
+	*x = ZoneTraffic{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneTraffic) ProtoMessage() {}
+
+func (x *ZoneTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneTraffic.ProtoReflect.Descriptor instead.
+func (*ZoneTraffic) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *ZoneTraffic) GetStore() float64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *ZoneTraffic) GetPullers() float64 {
+	if x != nil {
+		return x.Pullers
+	}
+	return 0
+}
+
+func (x *ZoneTraffic) GetConsumers() float64 {
+	if x != nil {
+		return x.Consumers
+	}
+	return 0
+}
+
+func (x *ZoneTraffic) GetSnapshots() float64 {
+	if x != nil {
+		return x.Snapshots
+	}
+	return 0
+}
+
+func (x *ZoneTraffic) GetChanges() float64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
 // How much room a puller has beside its live streams.
 type Headroom struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -7595,7 +7684,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7607,7 +7696,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7620,7 +7709,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -7655,7 +7744,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7667,7 +7756,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7680,7 +7769,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -7712,7 +7801,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7724,7 +7813,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7737,7 +7826,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -7794,7 +7883,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7806,7 +7895,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7819,7 +7908,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -7862,7 +7951,7 @@ type Effects_Scope struct {
 
 func (x *Effects_Scope) Reset() {
 	*x = Effects_Scope{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7874,7 +7963,7 @@ func (x *Effects_Scope) String() string {
 func (*Effects_Scope) ProtoMessage() {}
 
 func (x *Effects_Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7923,7 +8012,7 @@ type FormerDivision_Acknowledged struct {
 
 func (x *FormerDivision_Acknowledged) Reset() {
 	*x = FormerDivision_Acknowledged{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7935,7 +8024,7 @@ func (x *FormerDivision_Acknowledged) String() string {
 func (*FormerDivision_Acknowledged) ProtoMessage() {}
 
 func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7985,7 +8074,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7997,7 +8086,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8046,7 +8135,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8058,7 +8147,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8119,7 +8208,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8131,7 +8220,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8144,7 +8233,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -8966,7 +9055,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aVerdict\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04FITS\x10\x01\x12\x10\n" +
-	"\fDOES_NOT_FIT\x10\x02\"\xb1\x05\n" +
+	"\fDOES_NOT_FIT\x10\x02\"\xee\x05\n" +
 	"\fPullerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1a\n" +
@@ -8991,7 +9080,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"protection\x12?\n" +
 	"\x0estandby_shards\x18\x16 \x01(\v2\x18.fairfeed.v1.ShardCountsR\rstandbyShards\x12)\n" +
 	"\x10standby_shortage\x18\x17 \x01(\tR\x0fstandbyShortage\x12\x12\n" +
-	"\x04slow\x18\x18 \x01(\tR\x04slow\"\x85\x03\n" +
+	"\x04slow\x18\x18 \x01(\tR\x04slow\x12;\n" +
+	"\fzone_traffic\x18( \x01(\v2\x18.fairfeed.v1.ZoneTrafficR\vzoneTraffic\"\x93\x01\n" +
+	"\vZoneTraffic\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x01R\x05store\x12\x18\n" +
+	"\apullers\x18\x02 \x01(\x01R\apullers\x12\x1c\n" +
+	"\tconsumers\x18\x03 \x01(\x01R\tconsumers\x12\x1c\n" +
+	"\tsnapshots\x18\x04 \x01(\x01R\tsnapshots\x12\x18\n" +
+	"\achanges\x18\x05 \x01(\x01R\achanges\"\x85\x03\n" +
 	"\bHeadroom\x12<\n" +
 	"\tresources\x18\x01 \x03(\v2\x1e.fairfeed.v1.Headroom.ResourceR\tresources\x12\x1f\n" +
 	"\vhot_standby\x18\n" +
@@ -9061,7 +9157,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
 	(SubscriptionSpec_Start)(0),         // 1: fairfeed.v1.SubscriptionSpec.Start
@@ -9147,16 +9243,17 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*ClusterStatus)(nil),               // 81: fairfeed.v1.ClusterStatus
 	(*LossForecast)(nil),                // 82: fairfeed.v1.LossForecast
 	(*PullerStatus)(nil),                // 83: fairfeed.v1.PullerStatus
-	(*Headroom)(nil),                    // 84: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 85: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 86: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 87: fairfeed.v1.QueueStatus
-	(*Effects_Scope)(nil),               // 88: fairfeed.v1.Effects.Scope
-	(*FormerDivision_Acknowledged)(nil), // 89: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 90: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 91: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 92: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 93: google.protobuf.Timestamp
+	(*ZoneTraffic)(nil),                 // 84: fairfeed.v1.ZoneTraffic
+	(*Headroom)(nil),                    // 85: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 86: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 87: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 88: fairfeed.v1.QueueStatus
+	(*Effects_Scope)(nil),               // 89: fairfeed.v1.Effects.Scope
+	(*FormerDivision_Acknowledged)(nil), // 90: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 91: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 92: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 93: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 94: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	17,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -9169,13 +9266,13 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	4,   // 7: fairfeed.v1.SubscriptionSpec.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 8: fairfeed.v1.SubscriptionSpec.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
 	20,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	93,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	94,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	6,   // 11: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	24,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	27,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	29,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
 	31,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	93,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	94,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	26,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	23,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
 	30,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
@@ -9185,7 +9282,7 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	17,  // 23: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
 	25,  // 24: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	7,   // 25: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	93,  // 26: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	94,  // 26: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
 	28,  // 27: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	8,   // 28: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
 	17,  // 29: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
@@ -9208,12 +9305,12 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	4,   // 46: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 47: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
 	43,  // 48: fairfeed.v1.ChangeSubscriptionRequest.tables:type_name -> fairfeed.v1.Rules
-	88,  // 49: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
-	88,  // 50: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
-	88,  // 51: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
+	89,  // 49: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
+	89,  // 50: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
+	89,  // 51: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
 	49,  // 52: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
 	20,  // 53: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	93,  // 54: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	94,  // 54: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
 	55,  // 55: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
 	53,  // 56: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
 	52,  // 57: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
@@ -9234,7 +9331,7 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	17,  // 72: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
 	54,  // 73: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
 	18,  // 74: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	89,  // 75: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	90,  // 75: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
 	17,  // 76: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
 	17,  // 77: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
 	58,  // 78: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
@@ -9272,57 +9369,58 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	76,  // 110: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
 	14,  // 111: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
 	69,  // 112: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	90,  // 113: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	91,  // 113: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
 	15,  // 114: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	91,  // 115: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	92,  // 115: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
 	83,  // 116: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	85,  // 117: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	86,  // 118: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	87,  // 119: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	86,  // 117: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	87,  // 118: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	88,  // 119: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
 	82,  // 120: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
 	16,  // 121: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
 	29,  // 122: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	84,  // 123: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	85,  // 123: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
 	30,  // 124: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
 	29,  // 125: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	92,  // 126: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	17,  // 127: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	17,  // 128: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
-	36,  // 129: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	37,  // 130: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	39,  // 131: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	40,  // 132: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	41,  // 133: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	44,  // 134: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	32,  // 135: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	45,  // 136: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	47,  // 137: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	48,  // 138: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	35,  // 139: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	56,  // 140: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	77,  // 141: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	79,  // 142: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	80,  // 143: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	22,  // 144: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	38,  // 145: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	22,  // 146: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 147: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 148: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 149: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 150: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	46,  // 151: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	48,  // 152: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	38,  // 153: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	38,  // 154: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	57,  // 155: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	78,  // 156: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	81,  // 157: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	81,  // 158: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	144, // [144:159] is the sub-list for method output_type
-	129, // [129:144] is the sub-list for method input_type
-	129, // [129:129] is the sub-list for extension type_name
-	129, // [129:129] is the sub-list for extension extendee
-	0,   // [0:129] is the sub-list for field type_name
+	84,  // 126: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
+	93,  // 127: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	17,  // 128: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	17,  // 129: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
+	36,  // 130: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	37,  // 131: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	39,  // 132: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	40,  // 133: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	41,  // 134: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	44,  // 135: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	32,  // 136: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	45,  // 137: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	47,  // 138: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	48,  // 139: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	35,  // 140: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	56,  // 141: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	77,  // 142: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	79,  // 143: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	80,  // 144: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	22,  // 145: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	38,  // 146: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	22,  // 147: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 148: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 149: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	22,  // 150: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	33,  // 151: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	46,  // 152: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	48,  // 153: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	38,  // 154: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	38,  // 155: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	57,  // 156: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	78,  // 157: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	81,  // 158: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	81,  // 159: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	145, // [145:160] is the sub-list for method output_type
+	130, // [130:145] is the sub-list for method input_type
+	130, // [130:130] is the sub-list for extension type_name
+	130, // [130:130] is the sub-list for extension extendee
+	0,   // [0:130] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -9370,7 +9468,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      17,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

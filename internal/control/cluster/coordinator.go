@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 )
 
@@ -85,11 +86,26 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 		return p.next.plan.Equal(p.state.plan) && !c.cfg.Health(successor).SlowBeside(c.cfg.Health(owner)) &&
 			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion())
 	})
+	p.next.zones = p.zones()
 	if p.next.live.Equal(p.state.live) && p.next.plan.Equal(p.state.plan) && slices.Equal(p.next.seats, p.state.seats) &&
-		maps.Equal(p.next.shares, p.state.shares) {
+		maps.Equal(p.next.shares, p.state.shares) && maps.Equal(p.next.zones, p.state.zones) {
 		return nil
 	}
 	return c.write(ctx, snap, p.next)
+}
+
+// zones returns those of the next layout. A puller that is away keeps its zone, and one of the last release is no proxy.
+func (p *pass) zones() layout.Zones {
+	known := layout.Zones{}
+	maps.Copy(known, p.state.zones)
+	for _, member := range p.view.Members {
+		if delete(known, member.Address); member.Zone != "" && member.Protocol >= version.Protocol {
+			known[member.Address] = member.Zone
+		}
+	}
+	listed := p.next.live.Pullers()
+	maps.DeleteFunc(known, func(puller, _ string) bool { return !slices.Contains(listed, puller) })
+	return known
 }
 
 // observe keeps the clocks, also while another member coordinates.

@@ -44,6 +44,8 @@ type state struct {
 	seats      []string
 	plan, live layout.Layout
 	shares     layout.Shares
+	// zones has those of live's pullers that readers may use as proxies. It is stored, so that a change is a new version.
+	zones layout.Zones
 }
 
 type stateRecord struct {
@@ -52,6 +54,7 @@ type stateRecord struct {
 	Plan   []sliceRecord `json:"plan"`
 	Live   []sliceRecord `json:"live"`
 	Shares layout.Shares `json:"shares,omitempty"`
+	Zones  layout.Zones  `json:"zones,omitempty"`
 }
 
 type sliceRecord struct {
@@ -60,7 +63,7 @@ type sliceRecord struct {
 }
 
 func (s state) encode() ([]byte, error) {
-	return json.Marshal(stateRecord{Format: format, Seats: s.seats, Plan: encodeLayout(s.plan), Live: encodeLayout(s.live), Shares: s.shares})
+	return json.Marshal(stateRecord{Format: format, Seats: s.seats, Plan: encodeLayout(s.plan), Live: encodeLayout(s.live), Shares: s.shares, Zones: s.zones})
 }
 
 func encodeLayout(l layout.Layout) []sliceRecord {
@@ -84,7 +87,7 @@ func decodeState(data []byte) (state, error) {
 	if err := cmp.Or(err, planErr, liveErr); err != nil {
 		return state{}, fmt.Errorf("%w: %w", errDamagedLayout, err)
 	}
-	return state{seats: record.Seats, plan: plan, live: live, shares: record.Shares}, nil
+	return state{seats: record.Seats, plan: plan, live: live, shares: record.Shares, zones: record.Zones}, nil
 }
 
 func decodeLayout(records []sliceRecord) (layout.Layout, error) {

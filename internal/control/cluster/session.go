@@ -131,6 +131,7 @@ func (m *Member) publish(stored membership.Stored) {
 		default:
 			next.state = decoded
 			next.view.Layout = layoutProto(decoded.live, uint64(kv.ModRevision))
+			next.view.Layout.Zones = zonesProto(decoded.zones)
 			next.view.Provisional, next.view.plan, next.view.seats = len(decoded.seats) == 0, decoded.plan, decoded.seats
 		}
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -87,7 +88,7 @@ func (v *View) Absent() []string {
 
 // AsPlanned reports whether there is a plan for all the members, and every slice is where that puts it.
 func (v *View) AsPlanned() bool {
-	return len(layout.Except(v.Serving(), v.seats)) == 0 && proto.Equal(v.Layout, layoutProto(v.plan, v.Layout.Version))
+	return len(layout.Except(v.Serving(), v.seats)) == 0 && proto.Equal(&pullerv1.Layout{Slices: v.Layout.Slices}, layoutProto(v.plan, 0))
 }
 
 // Bequest is the share of an owner's slices that one standby would inherit. Heir is empty for those that have none.
@@ -135,4 +136,12 @@ func layoutProto(l layout.Layout, version uint64) *pullerv1.Layout {
 		message.Slices = append(message.Slices, &fairfeedv1.Slice{Range: l.Range(i).Proto(), Pullers: s.Pullers})
 	}
 	return message
+}
+
+func zonesProto(zones layout.Zones) (listed []*pullerv1.Zone) {
+	for _, name := range slices.Compact(slices.Sorted(maps.Values(zones))) {
+		pullers := slices.DeleteFunc(slices.Sorted(maps.Keys(zones)), func(puller string) bool { return zones[puller] != name })
+		listed = append(listed, &pullerv1.Zone{Name: name, Pullers: pullers})
+	}
+	return listed
 }

@@ -52,6 +52,8 @@ type Pool struct {
 	HasLargeLocks func(key string, bytes int64) bool
 	// Registered, if set, reports whether the feed has a live registration of a route's shard.
 	Registered func(tikv.Route) bool
+	// LookupNear, if set, is Store.Lookup with followers in the puller's zone in place of leaders in others.
+	LookupNear func(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, err error)
 
 	// slotWaits counts the reads that have their memory, and wait for a slot.
 	jobs, slotWaits atomic.Int64
@@ -254,6 +256,10 @@ func (j *Job) collect(r *read) error {
 	}
 	if errors.Is(r.err, errRecalled) || errors.Is(r.err, errPlanAgain) {
 		j.routes.enqueue(r.task)
+		return nil
+	}
+	if errors.Is(r.err, errFollowerLags) {
+		j.routes.turnToLeader(r.task)
 		return nil
 	}
 	if setback, ok := errors.AsType[setback](r.err); ok {

@@ -87,7 +87,8 @@ func compareTurns(a, b *task) int {
 	return 1
 }
 
-// router turns a job's ranges into tasks, and keeps them on the nodes that lead their shards.
+// router turns a job's ranges into tasks, and keeps them on the nodes that serve their shards. That is the leader.
+// But an exact snapshot begins each shard at a follower in the puller's zone, and turns to the leader at any failure.
 type router struct {
 	pool    *Pool
 	request *Request
@@ -229,6 +230,9 @@ func (r *router) retry(t *task, waitingFor string) {
 	}
 }
 
+// turnToLeader looks t up again at the next poll. A follower that lags is no trouble, and the leader needs no back-off.
+func (r *router) turnToLeader(t *task) { r.retries = append(r.retries, t) }
+
 func (r *router) poll(ctx context.Context) {
 	r.sweep()
 	r.leaveSilentNodes(ctx)
@@ -252,7 +256,12 @@ func (r *router) lookAhead(ctx context.Context) {
 	if room < window/4 || len(r.fresh) == 0 {
 		return
 	}
-	routes, rest, err := r.pool.Store.Lookup(ctx, r.fresh, min(room, tikv.MaxLookup))
+	lookup := r.pool.Store.Lookup
+	// Followers have no feed, and are too far behind for a rolling snapshot's timestamps.
+	if r.scan != nil && !r.scan.source.Rolling && r.pool.LookupNear != nil {
+		lookup = r.pool.LookupNear
+	}
+	routes, rest, err := lookup(ctx, r.fresh, min(room, tikv.MaxLookup))
 	if err != nil {
 		r.status.setTrouble("the placement server")
 		return

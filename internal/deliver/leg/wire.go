@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -33,32 +32,46 @@ func NeededPrevious(sub *catalog.Subscription) change.Previous {
 type wire struct {
 	// savedPerMille is by how much the last changes shrank.
 	savedPerMille atomic.Int64
+	// zone is the puller's, if the reader is in another. If that reader is a proxy, it may have a dictionary.
+	zone       Zone
+	dictionary *dictionary
 }
 
 // sender packs the messages for stream.
 func (w *wire) sender(stream grpc.ServerStream, sub *catalog.Subscription, sending *sync.WaitGroup) sender {
-	omitReplaced := NeededPrevious(sub) == change.DeletedRows
+	options := packing.Options{OmitReplaced: NeededPrevious(sub) == change.DeletedRows}
+	if w.zone != nil {
+		options.Compressor = &packing.Compressor{HasTime: w.zone.HasSpareCPU}
+	}
 	return func(message *pullerv1.ReadResponse) error {
 		bytes := len(message.Changes)
 		if bytes == 0 {
 			return stream.SendMsg(message)
 		}
-		frames, err := packing.Frames(message, omitReplaced)
+		if copies, sent := w.dictionary.share(message, options.OmitReplaced); copies != nil {
+			w.noteSent(bytes, sent)
+			changes := message.Changes
+			message.Changes, message.Copies = nil, copies
+			defer func() { message.Changes, message.Copies = changes, nil }()
+			return stream.SendMsg(message)
+		}
+		frames, err := packing.Frames(message, options)
 		if err != nil {
 			return err
 		}
-		saved := bytes
-		for _, frame := range frames {
-			if packed, ok := frame.(mem.Buffer); ok {
-				saved -= packed.Len()
-			}
+		sent := packing.Bytes(frames)
+		if w.noteSent(bytes, sent); message.Snapshot && w.zone != nil {
+			w.zone.CountSnapshot(sent)
 		}
-		w.savedPerMille.Store(int64(max(saved, 0)) * 1000 / int64(bytes))
 		if len(frames) == 1 {
 			return stream.SendMsg(frames[0])
 		}
 		return sendFrames(stream, frames, sending)
 	}
+}
+
+func (w *wire) noteSent(encoded, sent int) {
+	w.savedPerMille.Store(int64(max(encoded-sent, 0)) * 1000 / int64(encoded))
 }
 
 // sendFrames returns as soon as the call is ended, so that a reader who has stopped can be made to hold only the frame that is blocked.

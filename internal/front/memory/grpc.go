@@ -103,7 +103,7 @@ func (r registrar) RegisterService(plain *grpc.ServiceDesc, implementation any) 
 				return nil, err
 			}
 			if probed, is := reply.(*pullerv1.ProbeResponse); is {
-				probed.Full = g.isFull(c.caller)
+				probed.Full = probed.Full || g.isFull(c.caller) // A proxy passes on the owner's answer.
 			}
 			return c.prepare(reply)
 		}

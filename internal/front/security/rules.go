@@ -46,14 +46,15 @@ var callers = map[string]Role{
 	pullerv1.Leases_Witness_FullMethodName:   Peer,
 	pullerv1.Leases_Hear_FullMethodName:      Peer,
 
-	peerv1.Peer_Inspect_FullMethodName:      Peer,
-	peerv1.Peer_Heartbeat_FullMethodName:    Peer,
-	peerv1.Peer_GiveWay_FullMethodName:      Peer,
-	peerv1.Peer_Load_FullMethodName:         Peer,
-	peerv1.Slots_Borrow_FullMethodName:      Peer,
-	peerv1.Sinks_CompareCopy_FullMethodName: Peer,
-	peerv1.Sinks_CheckSink_FullMethodName:   Peer,
-	peerv1.Sinks_CheckClear_FullMethodName:  Peer,
+	peerv1.Peer_Inspect_FullMethodName:            Peer,
+	pullerv1.Puller_ReadDictionary_FullMethodName: Peer,
+	peerv1.Peer_Heartbeat_FullMethodName:          Peer,
+	peerv1.Peer_GiveWay_FullMethodName:            Peer,
+	peerv1.Peer_Load_FullMethodName:               Peer,
+	peerv1.Slots_Borrow_FullMethodName:            Peer,
+	peerv1.Sinks_CompareCopy_FullMethodName:       Peer,
+	peerv1.Sinks_CheckSink_FullMethodName:         Peer,
+	peerv1.Sinks_CheckClear_FullMethodName:        Peer,
 
 	peerv1.SinkTables_FindOwed_FullMethodName: Peer,
 

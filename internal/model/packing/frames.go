@@ -25,15 +25,25 @@ const (
 
 	// continued is on all but the last frame. A verbatim one has part of a change that fits no frame.
 	continued, verbatim = 1, 2
+	// compressed says that zstd has been applied to all after the two sizes.
+	compressed = 4
 )
 
+// Options say how a message's changes are shortened.
+type Options struct {
+	// OmitReplaced leaves a put only the fact that it has a previous value.
+	OmitReplaced bool
+	// Compressor may be nil.
+	Compressor *Compressor
+}
+
 // Frames returns what to give SendMsg, in order. They refer to none of the message's changes.
-// Each is a mem.Buffer, but for a last one whose lists of keys did not fit. omitReplaced leaves a put only the fact that it has a previous value.
-func Frames(message *pullerv1.ReadResponse, omitReplaced bool) (frames []any, err error) {
-	encoded := message.Changes
+// Each is a mem.Buffer, but for a last one whose lists of keys did not fit.
+func Frames(message *pullerv1.ReadResponse, options Options) (frames []any, err error) {
+	encoded, omitReplaced := message.Changes, options.OmitReplaced
 	message.Changes = nil
 	defer func() { message.Changes = encoded }()
-	w := framer{width: protowire.SizeVarint(uint64(2*len(encoded) + maxHeaderBytes)), restBytes: proto.Size(message)}
+	w := framer{width: protowire.SizeVarint(uint64(2*len(encoded) + maxHeaderBytes)), restBytes: proto.Size(message), compressor: options.Compressor}
 	for rest := encoded; len(rest) > 0; {
 		w.begin(len(rest))
 		var size int
@@ -62,22 +72,37 @@ func Frames(message *pullerv1.ReadResponse, omitReplaced bool) (frames []any, er
 	return w.frames, err
 }
 
+// Bytes returns the size of the frames that have changes.
+func Bytes(frames []any) (bytes int) {
+	for _, frame := range frames {
+		if packed, ok := frame.(mem.Buffer); ok {
+			bytes += packed.Len()
+		}
+	}
+	return bytes
+}
+
 type framer struct {
 	frames []any
 	frame  []byte
 	// width is that of each size in a frame's header. They are known only afterwards, so they get room for more than they can be.
-	width     int
-	restBytes int
+	width      int
+	restBytes  int
+	compressor *Compressor
 }
 
 // begin starts a frame for some of so many bytes.
 func (w *framer) begin(bytes int) {
 	w.flush()
-	header := 2 + 3*w.width
-	w.frame = bufpool.Get(min(header+bytes+w.restBytes, frameBytes))[:header]
+	w.frame = bufpool.Get(min(w.headerBytes()+bytes+w.restBytes, frameBytes))[:w.headerBytes()]
 }
 
+func (w *framer) headerBytes() int { return 2 + 3*w.width }
+
 func (w *framer) describe(flags byte, size, later int) {
+	if n, shrank := w.compressor.shrink(w.frame[w.headerBytes():]); shrank {
+		w.frame, flags = w.frame[:w.headerBytes()+n], flags|compressed
+	}
 	header := w.frame
 	header[0], header[1+w.width] = tagChanges, flags|continued
 	fillVarint(header[1:][:w.width], len(w.frame)-1-w.width)
@@ -173,7 +198,14 @@ func (j *joiner) addChanges(flags byte, r reader) (err error) {
 	if j.changes == nil {
 		j.changes = make([]byte, 0, most)
 	}
-	switch data := r.data[r.at:]; {
+	data := r.data[r.at:]
+	if flags&compressed != 0 {
+		if data, err = decompressor().DecodeAll(data, bufpool.Get(frameBytes)); err != nil {
+			return errDamaged
+		}
+		defer bufpool.Put(data)
+	}
+	switch {
 	case len(j.changes)+int(size) > most || flags&verbatim != 0 && len(data) != int(size):
 		return errDamaged
 	case flags&verbatim != 0:

@@ -27,7 +27,7 @@ type link [][]byte
 
 func pack(t testing.TB, message *pullerv1.ReadResponse, omitReplaced bool) (sent link) {
 	t.Helper()
-	frames, err := Frames(message, omitReplaced)
+	frames, err := Frames(message, Options{OmitReplaced: omitReplaced})
 	for _, frame := range frames {
 		var encoded []byte
 		if buffer, ok := frame.(mem.Buffer); !ok {
@@ -193,7 +193,7 @@ func BenchmarkMessages(b *testing.B) {
 			})
 		}
 		run("send", func() {
-			frames, _ := Frames(response, false)
+			frames, _ := Frames(response, Options{})
 			for _, frame := range frames {
 				frame.(mem.Buffer).Free()
 			}

@@ -39,6 +39,7 @@ func main() {
 	flag.IntVar(&o.Subscriptions, "subscriptions", 12, "subscriptions to create")
 	flag.IntVar(&o.HeavyBytes, "heavy-bytes", 0, "give one hot key values of up to this many `bytes`")
 	flag.BoolVar(&o.ChangeRates, "change-rates", false, "impose and lift scan rates while snapshots are read")
+	flag.BoolVar(&o.Zones, "zones", false, "spread the nodes, pullers and consumers over three zones")
 	flag.BoolVar(&o.HotStandby, "hot-standby", false, "start the pullers with --hot-standby")
 	flag.Var(&o.Extras, "extras", "workloads to add to the basic one: all, none, or some of these `names`: "+extras.Known().String())
 	keep := flag.Bool("keep", false, "keep the logs and the record of a run that passes too")

@@ -40,6 +40,8 @@ type Config struct {
 	FlapRows int
 	// Pullers are the consumers' addresses, and AdminPullers the operators'.
 	Pullers, AdminPullers []string
+	// Zone is the Go client's, or empty.
+	Zone string
 	// Gateway, if set, is a standalone one. Plain gRPC consumers then choose it as often as they choose a puller.
 	Gateway string
 	// UpgradeFrom, if set, is the program of the last release, which the pullers run until FinishUpgrade. Program is this release's.
@@ -214,7 +216,7 @@ func (f *Fleet) count(play string, cameAbout bool) {
 }
 
 func (f *Fleet) startClient() error {
-	next, err := client.New(client.Config{Addrs: f.Pullers})
+	next, err := client.New(client.Config{Addrs: f.Pullers, Zone: f.Zone})
 	if err == nil {
 		f.conns = append(f.conns, next)
 		f.client.Store(next)

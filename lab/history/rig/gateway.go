@@ -13,7 +13,7 @@ import (
 func (r *Rig) RunGateway(ctx, faults context.Context, note func(kind string, args ...any)) {
 	m := &member{name: "gateway", program: r.config.PullerBin}
 	r.gateway = m
-	r.run(m, "gateway", "--server", strings.Join(r.Pullers, ","), "--listen", r.Gateway)
+	r.run(m, "gateway", "--server", strings.Join(r.Pullers, ","), "--listen", r.Gateway, "--zone", r.config.Zone(1))
 	random := chance.New(r.config.Seed, "faults of the gateway")
 	for chance.Sleep(faults, chance.Between(random, 4*time.Second, 20*time.Second)) {
 		length, stopped := chance.Between(random, ShortestFault, r.config.LongestFault), r.terminate(m)

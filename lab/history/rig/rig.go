@@ -88,6 +88,16 @@ type Config struct {
 	KeepsHistory bool
 	// Slow prepares for DisturbSlowly.
 	Slow bool
+	// Zones puts each node and each puller in one of three.
+	Zones bool
+}
+
+// Zone returns the name of the nth, in turn, or "" if there are none.
+func (c Config) Zone(n int) string {
+	if !c.Zones {
+		return ""
+	}
+	return scenario.ZoneName(n % nodes)
 }
 
 func (c Config) rRows() string {
@@ -188,6 +198,9 @@ func (r *Rig) startStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.config.Zones { // Snapshots are short here, so followers are made to serve some pages of each and refuse others.
+		s.Store.Zones, s.Store.SafeTSInterval = nodes, 0.5
+	}
 	placement := store.Config{Scenario: s, Dir: filepath.Join(r.config.Dir, "placement"), ClockOffset: r.config.ClockOffset}
 	if placement.Endpoints, err = r.storeEndpoints(proxy.Endpoint{Kind: proxy.Placement}); err != nil {
 		return err
@@ -248,7 +261,7 @@ func (r *Rig) startPullers(placements []store.Endpoint) error {
 			return err
 		}
 		r.Pullers, r.Uncut = append(r.Pullers, endpoint.Advertise), append(r.Uncut, endpoint.Listen)
-		args := []string{"serve", "--pd", placements[i].Advertise, "--listen", endpoint.Listen, "--advertise-addr", endpoint.Advertise, "--data-dir", m.dir}
+		args := []string{"serve", "--pd", placements[i].Advertise, "--listen", endpoint.Listen, "--advertise-addr", endpoint.Advertise, "--data-dir", m.dir, "--zone", r.config.Zone(i)}
 		r.serve(m, append(args, r.config.PullerFlags...))
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -111,6 +112,9 @@ func (f feeds) EventFeedV2(call cdcpb.ChangeData_EventFeedV2Server) error {
 }
 
 func (n *node) serve(call grpc.ServerStream, multiplexed bool) error {
+	if n.config.CompressFeeds {
+		_ = grpc.SetSendCompressor(call.Context(), gzip.Name) // unless the client does not accept it
+	}
 	st := n.newStream(call.Context(), listen.Index(call.Context()), multiplexed)
 	ctx, abort := st.ctx, st.abort
 	n.charge(ctx, control.Usage{Feeds: 1})

@@ -25,6 +25,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DictionaryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How many of the latest bytes the caller keeps.
+	Bytes         uint32 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DictionaryRequest) Reset() {
+	*x = DictionaryRequest{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DictionaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DictionaryRequest) ProtoMessage() {}
+
+func (x *DictionaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DictionaryRequest.ProtoReflect.Descriptor instead.
+func (*DictionaryRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DictionaryRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DictionaryRequest) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Names one consumer of one part of one generation of a subscription.
 type Reader struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -48,7 +102,7 @@ type Reader struct {
 
 func (x *Reader) Reset() {
 	*x = Reader{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -60,7 +114,7 @@ func (x *Reader) String() string {
 func (*Reader) ProtoMessage() {}
 
 func (x *Reader) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -73,7 +127,7 @@ func (x *Reader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reader.ProtoReflect.Descriptor instead.
 func (*Reader) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{0}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Reader) GetName() string {
@@ -187,7 +241,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +253,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +266,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Plan) GetReader() *Reader {
@@ -404,7 +458,7 @@ type FormerPart struct {
 
 func (x *FormerPart) Reset() {
 	*x = FormerPart{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +470,7 @@ func (x *FormerPart) String() string {
 func (*FormerPart) ProtoMessage() {}
 
 func (x *FormerPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +483,7 @@ func (x *FormerPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPart.ProtoReflect.Descriptor instead.
 func (*FormerPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FormerPart) GetDivision() uint64 {
@@ -463,7 +517,7 @@ type GetLayoutRequest struct {
 
 func (x *GetLayoutRequest) Reset() {
 	*x = GetLayoutRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +529,7 @@ func (x *GetLayoutRequest) String() string {
 func (*GetLayoutRequest) ProtoMessage() {}
 
 func (x *GetLayoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +542,7 @@ func (x *GetLayoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayoutRequest.ProtoReflect.Descriptor instead.
 func (*GetLayoutRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetLayoutRequest) GetName() string {
@@ -500,16 +554,18 @@ func (x *GetLayoutRequest) GetName() string {
 
 // Slices ascend and cover the whole key space. One of version 0 only lists the pullers.
 type Layout struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Slices        []*v1.Slice            `protobuf:"bytes,2,rep,name=slices,proto3" json:"slices,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Slices  []*v1.Slice            `protobuf:"bytes,2,rep,name=slices,proto3" json:"slices,omitempty"`
+	// By name.
+	Zones         []*Zone `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +577,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +590,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Layout) GetVersion() uint64 {
@@ -551,6 +607,65 @@ func (x *Layout) GetSlices() []*v1.Slice {
 	return nil
 }
 
+func (x *Layout) GetZones() []*Zone {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type Zone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Pullers       []string               `protobuf:"bytes,2,rep,name=pullers,proto3" json:"pullers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Zone) Reset() {
+	*x = Zone{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Zone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Zone) ProtoMessage() {}
+
+func (x *Zone) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Zone.ProtoReflect.Descriptor instead.
+func (*Zone) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Zone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Zone) GetPullers() []string {
+	if x != nil {
+		return x.Pullers
+	}
+	return nil
+}
+
 // Gives the keys from each of starts up to the next, or to the end, the timestamp at the same index. 0 is none.
 type Timeline struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -562,7 +677,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +689,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +702,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Timeline) GetStarts() [][]byte {
@@ -622,14 +737,18 @@ type Leg struct {
 	// In a probe: the reader has measured that another puller serves it sooner than this one.
 	Outrun bool `protobuf:"varint,17,opt,name=outrun,proto3" json:"outrun,omitempty"`
 	// In a probe: the reader would return to this puller, and is at another.
-	Away          bool `protobuf:"varint,18,opt,name=away,proto3" json:"away,omitempty"`
+	Away bool `protobuf:"varint,18,opt,name=away,proto3" json:"away,omitempty"`
+	// The reader's, if it has one. It can then take compressed frames.
+	Zone string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The reader has come for this puller's zone. If it has no second copy to offer, it is to be a proxy for the owner.
+	Near          bool `protobuf:"varint,31,opt,name=near,proto3" json:"near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +760,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +773,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Leg) GetReader() *Reader {
@@ -727,6 +846,20 @@ func (x *Leg) GetAway() bool {
 	return false
 }
 
+func (x *Leg) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Leg) GetNear() bool {
+	if x != nil {
+		return x.Near
+	}
+	return false
+}
+
 // The tables that a subscription follows at any time from from_ts to to_ts, both included.
 type Selection struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +878,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +890,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +903,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Selection) GetFromTs() uint64 {
@@ -822,7 +955,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +967,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +980,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unchanged) GetAfterTs() uint64 {
@@ -892,7 +1025,7 @@ type SchemaStep struct {
 
 func (x *SchemaStep) Reset() {
 	*x = SchemaStep{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1037,7 @@ func (x *SchemaStep) String() string {
 func (*SchemaStep) ProtoMessage() {}
 
 func (x *SchemaStep) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1050,7 @@ func (x *SchemaStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaStep.ProtoReflect.Descriptor instead.
 func (*SchemaStep) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SchemaStep) GetStep() isSchemaStep_Step {
@@ -1083,7 +1216,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1228,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1241,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetRange() *v1.KeyRange {
@@ -1136,14 +1269,16 @@ type ReadRequest struct {
 	// An earlier leg has brought this stream changes or rows. A consumer's new stream has had none.
 	Remembers bool `protobuf:"varint,12,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	// The reader is a puller, which applies the plan's columns and where. Where there are tokens, only a peer is believed.
-	FromPuller    bool `protobuf:"varint,60,opt,name=from_puller,json=fromPuller,proto3" json:"from_puller,omitempty"`
+	FromPuller bool `protobuf:"varint,60,opt,name=from_puller,json=fromPuller,proto3" json:"from_puller,omitempty"`
+	// The id of a dictionary that the reader is reading.
+	Dictionary    uint64 `protobuf:"fixed64,61,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1290,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1303,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetLeg() *Leg {
@@ -1213,6 +1348,13 @@ func (x *ReadRequest) GetFromPuller() bool {
 	return false
 }
 
+func (x *ReadRequest) GetDictionary() uint64 {
+	if x != nil {
+		return x.Dictionary
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded fairfeed.v1.Changes. A puller sends them as field 11 of one or more frames, which internal/model/packing writes and reads.
@@ -1241,14 +1383,17 @@ type ReadResponse struct {
 	// How many storage nodes the puller has lost. When it rises, the reader probes without waiting for a stall.
 	LostNodes uint32 `protobuf:"varint,30,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// A message that has this has nothing else.
-	Unchanged     *Unchanged `protobuf:"bytes,70,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged *Unchanged `protobuf:"bytes,70,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// In place of changes: where they are in the leg's dictionary, as pairs of an offset and a length.
+	// Each offset is relative to the end of the run before.
+	Copies        []int64 `protobuf:"zigzag64,71,rep,packed,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1405,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1418,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetChanges() []byte {
@@ -1374,6 +1519,13 @@ func (x *ReadResponse) GetUnchanged() *Unchanged {
 	return nil
 }
 
+func (x *ReadResponse) GetCopies() []int64 {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 type ProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LayoutVersion uint64                 `protobuf:"varint,3,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
@@ -1405,7 +1557,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1569,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1582,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeResponse) GetLayoutVersion() uint64 {
@@ -1528,7 +1680,10 @@ var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xf5\x01\n" +
+	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"9\n" +
+	"\x11DictionaryRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"\xf5\x01\n" +
 	"\x06Reader\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x1e\n" +
@@ -1576,13 +1731,17 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x01(\v2\x15.fairfeed.v1.PartKeysR\x04keys\x12'\n" +
 	"\x0facknowledged_ts\x18\x03 \x01(\x04R\x0eacknowledgedTs\"&\n" +
 	"\x10GetLayoutRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"N\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"~\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\"2\n" +
+	"\x06slices\x18\x02 \x03(\v2\x12.fairfeed.v1.SliceR\x06slices\x12.\n" +
+	"\x05zones\x18\x03 \x03(\v2\x18.fairfeed.puller.v1.ZoneR\x05zones\"4\n" +
+	"\x04Zone\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\apullers\x18\x02 \x03(\tR\apullers\"2\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\fR\x06starts\x12\x0e\n" +
-	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\x91\x03\n" +
+	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xb9\x03\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
@@ -1594,7 +1753,9 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x05spans\x18\b \x03(\v2\x15.fairfeed.v1.KeyRangeR\x05spans\x12\x18\n" +
 	"\ainsists\x18\x10 \x01(\bR\ainsists\x12\x16\n" +
 	"\x06outrun\x18\x11 \x01(\bR\x06outrun\x12\x12\n" +
-	"\x04away\x18\x12 \x01(\bR\x04awayJ\x04\b\x04\x10\x05\"\x8c\x01\n" +
+	"\x04away\x18\x12 \x01(\bR\x04away\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x12\n" +
+	"\x04near\x18\x1f \x01(\bR\x04nearJ\x04\b\x04\x10\x05\"\x8c\x01\n" +
 	"\tSelection\x12\x17\n" +
 	"\afrom_ts\x18\x01 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x02 \x01(\x04R\x04toTs\x12\x18\n" +
@@ -1624,7 +1785,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x10\v\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xfe\x01\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x9e\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x123\n" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
@@ -1633,7 +1794,10 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
 	"\tremembers\x18\f \x01(\bR\tremembers\x12\x1f\n" +
 	"\vfrom_puller\x18< \x01(\bR\n" +
-	"fromPullerJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xad\x04\n" +
+	"fromPuller\x12\x1e\n" +
+	"\n" +
+	"dictionary\x18= \x01(\x06R\n" +
+	"dictionaryJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xc5\x04\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -1652,7 +1816,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12;\n" +
-	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchangedJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\x85\x03\n" +
+	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchanged\x12\x16\n" +
+	"\x06copies\x18G \x03(\x12R\x06copiesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\x85\x03\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
@@ -1668,12 +1833,13 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vresolved_ts\x18\x10 \x01(\x04R\n" +
 	"resolvedTs\x12\x12\n" +
 	"\x04late\x18\x12 \x01(\bR\x04late\x12\x12\n" +
-	"\x04slow\x18\x11 \x01(\bR\x04slowJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xac\x02\n" +
+	"\x04slow\x18\x11 \x01(\bR\x04slowJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\x89\x03\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12M\n" +
 	"\x04Read\x12\x1f.fairfeed.puller.v1.ReadRequest\x1a .fairfeed.puller.v1.ReadResponse(\x010\x01\x12C\n" +
-	"\x05Probe\x12\x17.fairfeed.puller.v1.Leg\x1a!.fairfeed.puller.v1.ProbeResponseB>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
+	"\x05Probe\x12\x17.fairfeed.puller.v1.Leg\x1a!.fairfeed.puller.v1.ProbeResponse\x12[\n" +
+	"\x0eReadDictionary\x12%.fairfeed.puller.v1.DictionaryRequest\x1a .fairfeed.puller.v1.ReadResponse0\x01B>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
 
 var (
 	file_fairfeed_puller_v1_puller_proto_rawDescOnce sync.Once
@@ -1687,71 +1853,76 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
-	(*Reader)(nil),               // 0: fairfeed.puller.v1.Reader
-	(*Plan)(nil),                 // 1: fairfeed.puller.v1.Plan
-	(*FormerPart)(nil),           // 2: fairfeed.puller.v1.FormerPart
-	(*GetLayoutRequest)(nil),     // 3: fairfeed.puller.v1.GetLayoutRequest
-	(*Layout)(nil),               // 4: fairfeed.puller.v1.Layout
-	(*Timeline)(nil),             // 5: fairfeed.puller.v1.Timeline
-	(*Leg)(nil),                  // 6: fairfeed.puller.v1.Leg
-	(*Selection)(nil),            // 7: fairfeed.puller.v1.Selection
-	(*Unchanged)(nil),            // 8: fairfeed.puller.v1.Unchanged
-	(*SchemaStep)(nil),           // 9: fairfeed.puller.v1.SchemaStep
-	(*Progress)(nil),             // 10: fairfeed.puller.v1.Progress
-	(*ReadRequest)(nil),          // 11: fairfeed.puller.v1.ReadRequest
-	(*ReadResponse)(nil),         // 12: fairfeed.puller.v1.ReadResponse
-	(*ProbeResponse)(nil),        // 13: fairfeed.puller.v1.ProbeResponse
-	nil,                          // 14: fairfeed.puller.v1.Unchanged.AlteredEntry
-	(*v1.KeyRange)(nil),          // 15: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 16: fairfeed.v1.SubscribeResponse
-	(*v1.PartKeys)(nil),          // 17: fairfeed.v1.PartKeys
-	(*v1.Slice)(nil),             // 18: fairfeed.v1.Slice
-	(*v1.TableChange)(nil),       // 19: fairfeed.v1.TableChange
-	(*v1.Table)(nil),             // 20: fairfeed.v1.Table
-	(*v1.SubscribeRequest)(nil),  // 21: fairfeed.v1.SubscribeRequest
+	(*DictionaryRequest)(nil),    // 0: fairfeed.puller.v1.DictionaryRequest
+	(*Reader)(nil),               // 1: fairfeed.puller.v1.Reader
+	(*Plan)(nil),                 // 2: fairfeed.puller.v1.Plan
+	(*FormerPart)(nil),           // 3: fairfeed.puller.v1.FormerPart
+	(*GetLayoutRequest)(nil),     // 4: fairfeed.puller.v1.GetLayoutRequest
+	(*Layout)(nil),               // 5: fairfeed.puller.v1.Layout
+	(*Zone)(nil),                 // 6: fairfeed.puller.v1.Zone
+	(*Timeline)(nil),             // 7: fairfeed.puller.v1.Timeline
+	(*Leg)(nil),                  // 8: fairfeed.puller.v1.Leg
+	(*Selection)(nil),            // 9: fairfeed.puller.v1.Selection
+	(*Unchanged)(nil),            // 10: fairfeed.puller.v1.Unchanged
+	(*SchemaStep)(nil),           // 11: fairfeed.puller.v1.SchemaStep
+	(*Progress)(nil),             // 12: fairfeed.puller.v1.Progress
+	(*ReadRequest)(nil),          // 13: fairfeed.puller.v1.ReadRequest
+	(*ReadResponse)(nil),         // 14: fairfeed.puller.v1.ReadResponse
+	(*ProbeResponse)(nil),        // 15: fairfeed.puller.v1.ProbeResponse
+	nil,                          // 16: fairfeed.puller.v1.Unchanged.AlteredEntry
+	(*v1.KeyRange)(nil),          // 17: fairfeed.v1.KeyRange
+	(*v1.SubscribeResponse)(nil), // 18: fairfeed.v1.SubscribeResponse
+	(*v1.PartKeys)(nil),          // 19: fairfeed.v1.PartKeys
+	(*v1.Slice)(nil),             // 20: fairfeed.v1.Slice
+	(*v1.TableChange)(nil),       // 21: fairfeed.v1.TableChange
+	(*v1.Table)(nil),             // 22: fairfeed.v1.Table
+	(*v1.SubscribeRequest)(nil),  // 23: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
-	0,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	15, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	15, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
-	4,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	16, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
-	5,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
-	17, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
-	17, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
-	2,  // 8: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
-	17, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
-	18, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	0,  // 11: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	15, // 12: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	5,  // 13: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
-	7,  // 14: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
-	15, // 15: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
-	14, // 16: fairfeed.puller.v1.Unchanged.altered:type_name -> fairfeed.puller.v1.Unchanged.AlteredEntry
-	19, // 17: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
-	20, // 18: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
-	15, // 19: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	6,  // 20: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	15, // 21: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	10, // 22: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	5,  // 23: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	15, // 24: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	8,  // 25: fairfeed.puller.v1.ReadResponse.unchanged:type_name -> fairfeed.puller.v1.Unchanged
-	21, // 26: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	3,  // 27: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	11, // 28: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	6,  // 29: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	1,  // 30: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	4,  // 31: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	12, // 32: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	13, // 33: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	30, // [30:34] is the sub-list for method output_type
-	26, // [26:30] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	1,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
+	17, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	17, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	5,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
+	18, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	7,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
+	19, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
+	19, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
+	3,  // 8: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
+	19, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	20, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	6,  // 11: fairfeed.puller.v1.Layout.zones:type_name -> fairfeed.puller.v1.Zone
+	1,  // 12: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	17, // 13: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	7,  // 14: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
+	9,  // 15: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
+	17, // 16: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
+	16, // 17: fairfeed.puller.v1.Unchanged.altered:type_name -> fairfeed.puller.v1.Unchanged.AlteredEntry
+	21, // 18: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
+	22, // 19: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
+	17, // 20: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	8,  // 21: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	17, // 22: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	12, // 23: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	7,  // 24: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	17, // 25: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	10, // 26: fairfeed.puller.v1.ReadResponse.unchanged:type_name -> fairfeed.puller.v1.Unchanged
+	23, // 27: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	4,  // 28: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	13, // 29: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	8,  // 30: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	0,  // 31: fairfeed.puller.v1.Puller.ReadDictionary:input_type -> fairfeed.puller.v1.DictionaryRequest
+	2,  // 32: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	5,  // 33: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	14, // 34: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	15, // 35: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	14, // 36: fairfeed.puller.v1.Puller.ReadDictionary:output_type -> fairfeed.puller.v1.ReadResponse
+	32, // [32:37] is the sub-list for method output_type
+	27, // [27:32] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1759,8 +1930,8 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 	if File_fairfeed_puller_v1_puller_proto != nil {
 		return
 	}
-	file_fairfeed_puller_v1_puller_proto_msgTypes[1].OneofWrappers = []any{}
-	file_fairfeed_puller_v1_puller_proto_msgTypes[9].OneofWrappers = []any{
+	file_fairfeed_puller_v1_puller_proto_msgTypes[2].OneofWrappers = []any{}
+	file_fairfeed_puller_v1_puller_proto_msgTypes[11].OneofWrappers = []any{
 		(*SchemaStep_Table)(nil),
 		(*SchemaStep_Shown)(nil),
 		(*SchemaStep_Hidden)(nil),
@@ -1777,7 +1948,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

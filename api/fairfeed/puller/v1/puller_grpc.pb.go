@@ -23,10 +23,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Puller_Open_FullMethodName      = "/fairfeed.puller.v1.Puller/Open"
-	Puller_GetLayout_FullMethodName = "/fairfeed.puller.v1.Puller/GetLayout"
-	Puller_Read_FullMethodName      = "/fairfeed.puller.v1.Puller/Read"
-	Puller_Probe_FullMethodName     = "/fairfeed.puller.v1.Puller/Probe"
+	Puller_Open_FullMethodName           = "/fairfeed.puller.v1.Puller/Open"
+	Puller_GetLayout_FullMethodName      = "/fairfeed.puller.v1.Puller/GetLayout"
+	Puller_Read_FullMethodName           = "/fairfeed.puller.v1.Puller/Read"
+	Puller_Probe_FullMethodName          = "/fairfeed.puller.v1.Puller/Probe"
+	Puller_ReadDictionary_FullMethodName = "/fairfeed.puller.v1.Puller/ReadDictionary"
 )
 
 // PullerClient is the client API for Puller service.
@@ -43,6 +44,8 @@ type PullerClient interface {
 	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadRequest, ReadResponse], error)
 	// Says whether this puller could take a leg over.
 	Probe(ctx context.Context, in *Leg, opts ...grpc.CallOption) (*ProbeResponse, error)
+	// Between pullers: sends the live changes of the legs that name this dictionary, each once. The first message is empty.
+	ReadDictionary(ctx context.Context, in *DictionaryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
 }
 
 type pullerClient struct {
@@ -96,6 +99,25 @@ func (c *pullerClient) Probe(ctx context.Context, in *Leg, opts ...grpc.CallOpti
 	return out, nil
 }
 
+func (c *pullerClient) ReadDictionary(ctx context.Context, in *DictionaryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Puller_ServiceDesc.Streams[1], Puller_ReadDictionary_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[DictionaryRequest, ReadResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Puller_ReadDictionaryClient = grpc.ServerStreamingClient[ReadResponse]
+
 // PullerServer is the server API for Puller service.
 // All implementations must embed UnimplementedPullerServer
 // for forward compatibility.
@@ -110,6 +132,8 @@ type PullerServer interface {
 	Read(grpc.BidiStreamingServer[ReadRequest, ReadResponse]) error
 	// Says whether this puller could take a leg over.
 	Probe(context.Context, *Leg) (*ProbeResponse, error)
+	// Between pullers: sends the live changes of the legs that name this dictionary, each once. The first message is empty.
+	ReadDictionary(*DictionaryRequest, grpc.ServerStreamingServer[ReadResponse]) error
 	mustEmbedUnimplementedPullerServer()
 }
 
@@ -131,6 +155,9 @@ func (UnimplementedPullerServer) Read(grpc.BidiStreamingServer[ReadRequest, Read
 }
 func (UnimplementedPullerServer) Probe(context.Context, *Leg) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedPullerServer) ReadDictionary(*DictionaryRequest, grpc.ServerStreamingServer[ReadResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadDictionary not implemented")
 }
 func (UnimplementedPullerServer) mustEmbedUnimplementedPullerServer() {}
 func (UnimplementedPullerServer) testEmbeddedByValue()                {}
@@ -214,6 +241,17 @@ func _Puller_Probe_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Puller_ReadDictionary_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(DictionaryRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PullerServer).ReadDictionary(m, &grpc.GenericServerStream[DictionaryRequest, ReadResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Puller_ReadDictionaryServer = grpc.ServerStreamingServer[ReadResponse]
+
 // Puller_ServiceDesc is the grpc.ServiceDesc for Puller service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +278,11 @@ var Puller_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Puller_Read_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "ReadDictionary",
+			Handler:       _Puller_ReadDictionary_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "fairfeed/puller/v1/puller.proto",

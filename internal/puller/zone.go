@@ -1,0 +1,79 @@
+package puller
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/merge"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// maxDictionaryBytes has two seconds of 8 MB/s from one origin, and as long for the proxy to use them.
+const maxDictionaryBytes = 32 << 20
+
+// zone implements leg.Zone.
+type zone struct {
+	*merge.Proxy
+	p *Puller
+}
+
+// newZone returns nil for a puller that has none.
+func (p *Puller) newZone() leg.Zone {
+	if p.config.Zone == "" {
+		return nil
+	}
+	z := zone{p: p}
+	z.Proxy = &merge.Proxy{Pool: p.peers, DictionaryBytes: z.dictionaryBytes}
+	p.registerTraffic()
+	return z
+}
+
+func (z zone) Name() string { return z.p.config.Zone }
+
+// Origin never has a near reader cause a registration, unless its owner's failure would have brought that reader here anyway.
+func (z zone) Origin(ranges keys.Set, insists bool, hasCopy func() bool) (string, error) {
+	p := z.p
+	pullers := p.sliceAt(ranges[0].Start).Pullers
+	owner, heir := p.health.Of(pullers[0]), slices.Contains(pullers, p.config.Advertise)
+	state := p.standby.Load()
+	offered := state != nil && len(ranges.Subtract(state.offered)) == 0
+	switch {
+	case pullers[0] == p.config.Advertise, heir && (insists || owner.Gone || (offered || owner.Late()) && hasCopy()):
+		return "", nil
+	case owner.Late():
+		return "", status.Errorf(codes.Unavailable, "the puller is no proxy for %s, which is late or gone", pullers[0])
+	}
+	return pullers[0], nil
+}
+
+func (p *Puller) sliceAt(key string) *fairfeedv1.Slice {
+	all := p.member.View().Layout.Slices
+	return all[slices.IndexFunc(all, func(slice *fairfeedv1.Slice) bool { return keys.FromProto(slice.Range).Contains(key) })]
+}
+
+// dictionaryBytes gives those that the puller reads a sixteenth of its buffers. The ones that it writes take half as much.
+func (z zone) dictionaryBytes() int {
+	return int(min(z.p.bufferShare(1)/int64(len(z.p.member.View().Members)+1), maxDictionaryBytes))
+}
+
+// DictionaryLimits allows for proxies that have restarted, and whose calls have yet to end.
+func (z zone) DictionaryLimits() (count, bytes int) {
+	return len(z.p.member.View().Members) + 1, z.dictionaryBytes()
+}
+
+func (z zone) HasSpareCPU() bool { return z.p.traffic.spareCPU.Load() }
+
+func (z zone) CountCall(ctx context.Context, fromPuller bool) {
+	counter := &z.p.traffic.consumers
+	if fromPuller {
+		counter = &z.p.traffic.pullers
+	}
+	z.p.sockets.Count(ctx, counter)
+}
+
+func (z zone) CountSnapshot(bytes int) { z.p.traffic.sentSnapshots.Add(int64(bytes)) }
