@@ -27,6 +27,8 @@ var (
 type BatchOptions struct {
 	// MemoryBytes is how much waits in memory. The default is 64 MiB.
 	MemoryBytes int64
+	// Memory, unless nil, takes the place of MemoryBytes.
+	Memory *Memory
 	// Disk takes the rest, and Next fails once it is full. The default is 10 GiB in the system's temporary directory.
 	Disk *Disk
 	// Split keeps a Disk that is full or failing from failing Next, which then hands over all that waits in a batch with no Position.
@@ -45,6 +47,12 @@ type BatchOptions struct {
 	// AllowRepeats lets the changes of a former part come again if Positions has none of its positions. Set it if you write rows as upserts.
 	AllowRepeats bool
 }
+
+// Memory is a limit on the bytes that wait, which several Batches may share.
+type Memory = budget.Bytes
+
+// NewMemory returns a Memory of limitBytes.
+func NewMemory(limitBytes int64) *Memory { return budget.New(limitBytes) }
 
 // Disk is a directory with a limit on its size, which several Batches may share.
 type Disk = scratch.Disk
@@ -142,7 +150,8 @@ func (s *Stream) Batches(options BatchOptions) *Batches {
 }
 
 func newBatches(next func(context.Context) (Event, error), options BatchOptions) *Batches {
-	held := sorter.New(budget.New(cmp.Or(options.MemoryBytes, sorter.DefaultMemoryBytes)), diskOrDefault(options.Disk))
+	memory := cmp.Or(options.Memory, NewMemory(cmp.Or(options.MemoryBytes, sorter.DefaultMemoryBytes)))
+	held := sorter.New(memory, diskOrDefault(options.Disk))
 	return &Batches{next: next, maySplit: options.Split, held: held, inCommitOrder: options.InCommitOrder}
 }
 

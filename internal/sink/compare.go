@@ -142,6 +142,7 @@ func (h *Host) withComparison(ctx context.Context, begin func(context.Context) (
 		return err
 	}
 	defer end()
+	defer h.setAside(pooledBytes)()
 	api, err := h.Connect(ctx)
 	if err != nil {
 		return err

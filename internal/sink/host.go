@@ -19,6 +19,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/throughput"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -31,6 +32,8 @@ import (
 const (
 	// partBytes is the memory set aside for one part. An idle one takes far less.
 	partBytes = 32 << 20
+	// pooledBytes of those go to one pool for rows that wait, so that a busy part has what idle ones leave.
+	pooledBytes = partBytes / 2
 	// A runner's record, with an error for each part, must fit in one write to etcd.
 	maxCapacity = 1000
 	// reviewInterval is how soon a change to a sink is noticed.
@@ -136,6 +139,7 @@ type Host struct {
 	changed wait.Signal
 	// capacity is how many parts it may run.
 	capacity    int
+	pool        *budget.Bytes
 	comparisons comparisons
 }
 
@@ -144,12 +148,18 @@ func New(config Config) *Host {
 	capacity := int(min((config.MemoryBytes+partBytes-1)/partBytes, maxCapacity))
 	return &Host{
 		Config: config, roster: roster.New(config.Etcd, config.Self, capacity, config.Logger), changed: wait.NewSignal(),
-		capacity: capacity, comparisons: comparisons{room: capacity},
+		capacity: capacity, pool: budget.New(int64(capacity) * pooledBytes), comparisons: comparisons{room: capacity},
 		written: throughput.NewCounter(config.Metrics, "sink_changes_total", "Changes and snapshot rows that this process's sinks have made durable."),
 		refused: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_sink_refused_rows_total", Help: "Refused rows that this process's sinks have left out, as dead letters or on request.",
 		}),
 	}
+}
+
+// setAside takes memory from the pool for something that cannot go to the disk.
+func (h *Host) setAside(bytes int64) (giveBack func()) {
+	h.pool.Add(bytes)
+	return func() { h.pool.Add(-bytes) }
 }
 
 // Leave hands this process's parts to the others.

@@ -153,7 +153,11 @@ func (p *pump) preface(batch *client.Batch) error {
 	if batch.Tables == nil && len(batch.Clear)+len(batch.TableChanges) == 0 {
 		return nil
 	}
-	err := p.flush()
+	var err error
+	passes := batch.Tables == nil && len(batch.Clear) == 0 && p.tables.passes(batch.TableChanges)
+	if !passes {
+		err = p.flush()
+	}
 	if err == nil && batch.Tables != nil {
 		err = p.tables.list(p.epoch.Load(), batch.TablesTS, batch.Tables)
 	}
@@ -163,17 +167,18 @@ func (p *pump) preface(batch *client.Batch) error {
 		}
 	}
 	if err == nil && len(batch.TableChanges) > 0 {
-		err = p.change(p.reachedTS+1, batch.TableChanges) // A checkpoint comes just below each.
+		err = p.change(batch.TableChanges, passes)
 	}
 	return err
 }
 
-func (p *pump) change(ts uint64, changes []*fairfeedv1.TableChange) error {
+func (p *pump) change(changes []*fairfeedv1.TableChange, passes bool) error {
+	ts := p.reachedTS + 1 // A checkpoint comes just below each.
 	changes, err := p.sweeper.postponeReloads(ts, changes)
 	if err != nil {
 		return err
 	}
-	return p.tables.change(ts, changes)
+	return p.tables.change(destination.Schema{TS: ts, Changes: changes, Before: p.checkpoint}, passes)
 }
 
 func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {

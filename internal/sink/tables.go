@@ -63,16 +63,22 @@ func (t *tables) list(epoch, ts uint64, all []*fairfeedv1.Table) error {
 	return t.define(destination.Schema{TS: ts, Listed: append([]*fairfeedv1.Table{}, all...)})
 }
 
-// change gives the writer a schema change. All that precedes it must have been flushed.
-func (t *tables) change(ts uint64, changes []*fairfeedv1.TableChange) error {
-	t.tracker.Change(changes)
-	if err := t.barrier.awaitChange(ts); err != nil {
-		return err
+func (t *tables) passes(changes []*fairfeedv1.TableChange) bool {
+	passer, ok := t.writer.(destination.Passer)
+	return ok && passer.Passes(changes)
+}
+
+// change gives the writer a schema change. Unless that passes, all that precedes it must have been flushed.
+func (t *tables) change(schema destination.Schema, passes bool) error {
+	if t.tracker.Change(schema.Changes); !passes {
+		if err := t.barrier.awaitChange(schema.TS); err != nil {
+			return err
+		}
 	}
 	if t.altered != nil {
 		t.altered(false)
 	}
-	return t.define(destination.Schema{TS: ts, Changes: changes})
+	return t.define(schema)
 }
 
 func (t *tables) define(schema destination.Schema) error {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -35,8 +36,9 @@ type Part struct {
 	AckedTS uint64
 	Catalog
 	Numbers
-	// Disk takes what outgrows a writer's memory.
-	Disk *scratch.Disk
+	// Memory is for rows that wait, and is shared by all the parts in the process. Disk takes what outgrows it.
+	Memory *budget.Bytes
+	Disk   *scratch.Disk
 	// Report is told each error that the writer retries by itself.
 	Report func(error)
 	// Refuse is told of a row that the destination can never take, and why. If it returns nil the row

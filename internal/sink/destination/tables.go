@@ -10,12 +10,20 @@ import (
 // TableWriter is what Open returns for a subscription to tables. It may be a Committer too.
 type TableWriter interface {
 	Writer
-	// Define gives the tables of the rows that follow. No row is unflushed before it.
+	// Define gives the tables of the rows that follow. No row is unflushed before it, unless a Passer has agreed.
 	// A Committer must store the next checkpoint, even if that brings no rows.
 	Define(Schema) error
 	// ClearTables takes the place of Clear. ids lists the partitions, and the tables
 	// that have none, of which it covers all of this part's rows.
 	ClearTables(cleared keys.Share, ids []int64, beforeTS uint64) error
+}
+
+// Passer is a TableWriter that can take some schema changes between two Writes.
+type Passer interface {
+	TableWriter
+	// Passes reports whether Define may come with rows unflushed, and with no barrier among the parts. It must then end by
+	// itself what it has of the changed tables. With Traits.SharedTables, every part must give the same answer.
+	Passes(changes []*fairfeedv1.TableChange) bool
 }
 
 // Schema is a stream's tables from one timestamp on.
@@ -26,6 +34,8 @@ type Schema struct {
 	Changes []*fairfeedv1.TableChange
 	// Decoder reads the changes until the next Schema. Any goroutine may use it.
 	Decoder *row.Tables
+	// Before is the checkpoint just below a schema change, which covers all that has been written. It is zero before the stream's first.
+	Before Checkpoint
 	// Lead says that this part is the one to change or announce the tables. With Traits.SharedTables only part 0 is.
 	Lead bool
 }

@@ -5,7 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -56,26 +60,49 @@ func define(table *fairfeedv1.Table) definition {
 	return d
 }
 
-// definitions has each id once, though a table may take another's. It makes one at a time, since each is several times its table's size.
-func definitions(schema destination.Schema) iter.Seq[definition] {
-	present, kept := schema.Listed, make(map[int64]bool)
-	for _, c := range schema.Changes {
-		if c.After != nil {
-			present, kept[c.After.Id] = append(present, c.After), true
+// definitions has each id once, as the last step leaves it, though a table may take another's.
+// It makes one at a time, since each is several times its table's size.
+func definitions(steps []destination.Schema) iter.Seq[definition] {
+	latest := make(map[int64]*fairfeedv1.Table)
+	for _, step := range steps {
+		for _, table := range step.Listed {
+			latest[table.Id] = table
 		}
-	}
-	return func(yield func(definition) bool) {
-		for _, c := range schema.Changes {
-			if c.Before != nil && !kept[c.Before.Id] && !yield(definition{ID: c.Before.Id, Dropped: true}) {
-				return
+		var present []*fairfeedv1.Table
+		for _, c := range step.Changes {
+			if c.After != nil {
+				present = append(present, withAddedValues(c.After, latest[c.Before.GetId()]))
+			}
+			if c.Before != nil {
+				latest[c.Before.Id] = nil
 			}
 		}
 		for _, table := range present {
-			if !yield(define(table)) {
+			latest[table.Id] = table
+		}
+	}
+	return func(yield func(definition) bool) {
+		for _, id := range slices.Sorted(maps.Keys(latest)) {
+			d := definition{ID: id, Dropped: true}
+			if latest[id] != nil {
+				d = define(latest[id])
+			}
+			if !yield(d) {
 				return
 			}
 		}
 	}
+}
+
+// withAddedValues keeps those of a definition that the marker leaves out, since only a column's first one has its value.
+func withAddedValues(table, former *fairfeedv1.Table) *fairfeedv1.Table {
+	for _, was := range former.GetColumns() {
+		if i := slices.IndexFunc(table.Columns, func(c *fairfeedv1.Column) bool { return c.Id == was.Id }); i >= 0 && was.AddedValue != nil {
+			table = proto.CloneOf(table)
+			table.Columns[i].AddedValue = was.AddedValue
+		}
+	}
+	return table
 }
 
 // verbatim writes a change's value as it is.
@@ -87,13 +114,13 @@ func (verbatim) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
 	return append(dst, c.Value...), nil
 }
 
-// storeDefinitions gives the next marker its schema.
-func (w *writer) storeDefinitions(schema destination.Schema) (err error) {
+// storeDefinitions gives the next marker its schema. Only the first step may be a list.
+func (w *writer) storeDefinitions(steps []destination.Schema) (err error) {
 	stored := marker{Files: []listed{}}
 	lines := cutter{to: w, into: &stored, rows: &lineWriter{encoder: verbatim{}}, name: func() listed {
 		return listed{Path: fmt.Sprintf("%s-%d-%05d.tables.jsonl", w.chain.stem(w.next.Sequence), w.part.Session, len(stored.Files))}
 	}}
-	for d := range definitions(schema) {
+	for d := range definitions(steps) {
 		line, encodeErr := json.Marshal(d)
 		if err = cmp.Or(encodeErr, lines.addRow(&change.Change{Value: line})); err == nil {
 			err = lines.rollIfFull()
@@ -103,6 +130,6 @@ func (w *writer) storeDefinitions(schema destination.Schema) (err error) {
 		}
 	}
 	err = lines.end(err)
-	w.next.Schema = &markerSchema{TS: schema.TS, Whole: schema.Listed != nil, Files: stored.Files}
+	w.next.Schema = &markerSchema{TS: steps[len(steps)-1].TS, Whole: steps[0].Listed != nil, Files: stored.Files}
 	return err
 }

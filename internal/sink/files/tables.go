@@ -10,13 +10,17 @@ import (
 	"sync/atomic"
 	"unicode"
 
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 const (
@@ -25,6 +29,8 @@ const (
 	concurrentPiles = 3
 	// longestFolder leaves room below the 255 bytes that file systems allow.
 	longestFolder = 200
+	// At either of these on disk, the tables are written however few rows they have.
+	mostSpillBytes, mostExtents = 512 << 20, 100_000
 )
 
 // tableWriter is a writer for a subscription to tables. Its parts need no barrier: each
@@ -32,10 +38,14 @@ const (
 type tableWriter struct {
 	*writer
 	decoder *row.Tables
-	// defined is the next marker's schema, if it has one.
-	defined *destination.Schema
+	// defined has the next marker's definitions, in order. changed has the physical ids of
+	// its files, and narrowed the ids of the tables that have lost a column.
+	defined           []destination.Schema
+	changed, narrowed map[int64]bool
 
-	gatherer gatherer
+	// A file has the rows of one table or partition, and a stream those of many in any order. An open file
+	// for each would take too much memory, so their rows wait in piles, and each file is written in one go.
+	piles    *sorter.Piles
 	encoders contain.Group
 	// written has the files of each pile, in order. They belong to its goroutine until that ends.
 	written   []*marker
@@ -43,23 +53,62 @@ type tableWriter struct {
 }
 
 func newTableWriter(w *writer) *tableWriter {
-	t := &tableWriter{writer: w}
-	t.gatherer = gatherer{disk: w.part.Disk, emit: t.writePile, piles: make(map[int64]*pile)}
+	t := &tableWriter{writer: w, changed: map[int64]bool{}, narrowed: map[int64]bool{}, piles: sorter.NewPiles(w.part.Memory, w.part.Disk)}
 	t.encoders.SetLimit(concurrentPiles)
 	return t
 }
 
-func (t *tableWriter) Define(schema destination.Schema) error {
-	t.decoder, t.defined = schema.Decoder, &schema
-	voided, err := t.part.Voided(schema)
+// Passes lets a marker have rows from before its schema, which readers apply first. So that must not take those rows away.
+func (t *tableWriter) Passes(changes []*fairfeedv1.TableChange) bool {
+	return !t.markersAreLimited() && !slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool {
+		return c.Snapshot || t.hasRows(schema.Emptied(c)) || t.hasRows(schema.PhysicalIDs(c.Before)) && !t.suitsEarlierRows(c)
+	})
+}
+
+func (t *tableWriter) hasRows(ids []int64) bool {
+	return slices.ContainsFunc(ids, func(id int64) bool { return t.changed[id] || t.piles.Has(id) })
+}
+
+// suitsEarlierRows reports whether a table's rows so far can be read by its next definition. A Parquet file keeps the
+// former one, and needs only that no name gets another meaning. A line must have the very columns of its marker.
+func (t *tableWriter) suitsEarlierRows(c *fairfeedv1.TableChange) bool {
+	before, after := c.Before, c.After
+	if t.format == parquetFormat {
+		return !lacksColumns(before, after) || !lacksColumns(after, before) && !t.narrowed[before.Id]
+	}
+	isWritten := slices.ContainsFunc(schema.PhysicalIDs(before), func(id int64) bool { return t.changed[id] })
+	isSame := func(a, b *fairfeedv1.Column) bool { return proto.Equal(a, b) }
+	return !isWritten && before.Database == after.Database && before.Name == after.Name &&
+		slices.EqualFunc(before.Columns, after.Columns[:min(len(before.Columns), len(after.Columns))], isSame)
+}
+
+// lacksColumns reports whether other has a column that table lacks, or has under another name.
+func lacksColumns(table, other *fairfeedv1.Table) bool {
+	return slices.ContainsFunc(other.GetColumns(), func(a *fairfeedv1.Column) bool {
+		return !slices.ContainsFunc(table.GetColumns(), func(b *fairfeedv1.Column) bool { return a.Id == b.Id && a.Name == b.Name })
+	})
+}
+
+// Define ends the Parquet files of the changed tables, and no others.
+func (t *tableWriter) Define(s destination.Schema) error {
+	for _, c := range s.Changes {
+		if t.format == parquetFormat {
+			t.writePiles(schema.PhysicalIDs(c.Before)...)
+		}
+		if lacksColumns(c.After, c.Before) {
+			t.narrowed[c.Before.Id] = true
+		}
+	}
+	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes})
+	voided, err := t.part.Voided(s)
 	if err != nil || len(voided.Bounds()) == 0 {
 		return err
 	}
 	if err := t.fillLostNumbers(); err != nil {
 		return err
 	}
-	t.next.Schema = &markerSchema{TS: schema.TS, Files: []listed{}} // Clears that go ahead must show that they are a DDL's.
-	return t.Clear(voided, schema.TS)
+	t.next.Schema = &markerSchema{TS: s.TS, Files: []listed{}} // Clears that go ahead must show that they are a DDL's.
+	return t.Clear(voided, s.TS)
 }
 
 func (t *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {
@@ -75,32 +124,47 @@ func (t *tableWriter) Write(changes iter.Seq[change.Change]) error {
 	}
 	for c := range changes {
 		id, _, _ := row.SplitKey(c.Key)
-		t.gatherer.add(id, &c, t.fileBytes)
+		pileBytes, err := t.piles.Add(id, &c)
+		// A disk that is full or failing costs only smaller files.
+		if onDisk, extents := t.piles.OnDisk(); err != nil || extents >= mostExtents || extents > 0 && onDisk >= min(mostSpillBytes, t.part.Disk.Limit()/8) {
+			t.writePiles(t.piles.IDs()...)
+		} else if pileBytes >= t.fileBytes {
+			t.writePiles(id)
+		}
 	}
 	return context.Cause(t.ctx)
 }
 
+func (t *tableWriter) writePiles(ids ...int64) {
+	for _, id := range ids {
+		if pile := t.piles.Take(id); pile != nil {
+			t.changed[id] = true
+			t.writePile(pile)
+		}
+	}
+}
+
 // writePile makes files of a pile, in the background.
-func (t *tableWriter) writePile(p *pile) {
-	table, decoder := t.decoder.Table(p.id), t.decoder
+func (t *tableWriter) writePile(p *sorter.Pile) {
+	table, decoder := t.decoder.Table(p.ID), t.decoder
 	stem := path.Join(folderOf(table), t.chain.stem(t.next.Sequence))
 	files := cutter{to: t.writer, into: new(marker), name: func() listed {
-		return listed{Path: fmt.Sprintf("%s-%d-%05d.%s", stem, t.part.Session, t.fileCount.Add(1)-1, t.format), PhysicalID: p.id}
+		return listed{Path: fmt.Sprintf("%s-%d-%05d.%s", stem, t.part.Session, t.fileCount.Add(1)-1, t.format), PhysicalID: p.ID}
 	}}
 	t.written = append(t.written, files.into)
 	t.encoders.Go(func() error {
-		defer p.spill.release()
+		defer p.Release()
 		if t.ctx.Err() != nil {
 			return context.Cause(t.ctx)
 		}
 		if t.format == parquetFormat {
-			files.rows = newLayoutWriter(newTableLayout(table, decoder), codecs[t.compression], p.bytes)
+			files.rows = newLayoutWriter(newTableLayout(table, decoder), codecs[t.compression], p.Bytes)
 		} else {
 			files.rows = &lineWriter{encoder: &encoding.RowEncoder{Tables: decoder}}
 		}
-		err := files.end(p.read(files.writeAll))
+		err := files.end(p.Read(files.writeAll))
 		for i := range files.into.LeftOut {
-			files.into.LeftOut[i].PhysicalID = p.id
+			files.into.LeftOut[i].PhysicalID = p.ID
 		}
 		if err != nil {
 			t.fail(err)
@@ -111,7 +175,7 @@ func (t *tableWriter) writePile(p *pile) {
 
 // collect puts all that has been written in the next marker.
 func (t *tableWriter) collect() error {
-	t.gatherer.finish()
+	t.writePiles(t.piles.IDs()...)
 	err := t.encoders.Wait()
 	for _, m := range t.written {
 		t.next.Files, t.next.LeftOut = append(t.next.Files, m.Files...), append(t.next.LeftOut, m.LeftOut...)
@@ -132,8 +196,10 @@ func (t *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 	if err := t.collect(); err != nil {
 		return err
 	}
+	clear(t.changed)
+	clear(t.narrowed)
 	if t.fileCount.Store(0); t.defined != nil {
-		if err := t.storeDefinitions(*t.defined); err != nil {
+		if err := t.storeDefinitions(t.defined); err != nil {
 			return err
 		}
 		t.defined = nil

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -27,7 +28,7 @@ var Source = destination.Source{Name: "orders", ID: 7}
 func Part(session uint64) destination.Part {
 	return destination.Part{
 		Source: Source, Generation: 1, Count: 1, Session: session,
-		Report: func(error) {}, Pace: new(destination.Pace),
+		Report: func(error) {}, Pace: new(destination.Pace), Memory: budget.New(0),
 		Catalog: destination.Catalog{
 			Confirm:  func(context.Context) error { return nil },
 			Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },
