@@ -34,6 +34,7 @@ func (o *sinkOptions) addFlags(flags *pflag.FlagSet, config *puller.SinkConfig) 
 	})
 	flags.StringVar(&config.FileDir, "sink-dir", "", "`directory` under which file sinks may write; without it they are refused")
 	flags.StringVar(&config.SecretDir, "sink-secrets", "", "`directory` with a file for each secret:NAME that sinks' URIs refer to")
+	flags.BoolVar(&config.AWSRole, "sink-aws-role", false, "let sinks that have no keys for S3 or MSK use the AWS role of this machine, task or pod")
 }
 
 func (o *sinkOptions) validate() error {

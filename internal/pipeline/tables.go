@@ -75,7 +75,7 @@ func (t *tableStream) Next(at position.Position, inExactSnapshot bool) (merge.Co
 		}
 		if len(course.Exact) == 0 && (course.Restart || due.ts <= t.selection.ToTs) {
 			for _, table := range due.tables {
-				table.Snapshot = table.Snapshot && !table.OldRows
+				table.Snapshot, table.OldRows = table.Snapshot && !table.OldRows, table.Snapshot && table.OldRows
 			}
 			course.Scan = row.Ranges(scannedBy(due)).Intersect(t.part)
 			err = t.passSchemaChange()

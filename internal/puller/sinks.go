@@ -29,7 +29,7 @@ const (
 
 // SinkConfig says whether a process runs sinks, and what they may use.
 type SinkConfig struct {
-	Off                bool
+	Off, AWSRole       bool
 	FileDir, SecretDir string
 }
 
@@ -43,6 +43,7 @@ func (p *Puller) newSinkHost(sixteenths int64, disk *scratch.Disk) *sink.Host {
 		Pullers: func(ctx context.Context) ([]string, error) { return cluster.Addresses(ctx, p.etcd) }, DialOptions: config.PeerOptions,
 		Environment: destination.Environment{
 			FileDir: config.Sinks.FileDir, SecretDir: config.Sinks.SecretDir, TempDir: filepath.Join(config.DataDir, "sinks"), StoreID: p.store.ClusterID(),
+			AWSRole: config.Sinks.AWSRole,
 		},
 		MemoryBytes: p.memoryShare(sixteenths), Disk: disk, Logger: config.Logger, Metrics: config.Metrics,
 	})

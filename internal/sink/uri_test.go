@@ -51,17 +51,17 @@ func TestAWrongURISaysWhatIsWrongAndQuotesNoSecret(t *testing.T) {
 		"kafka://k1:hunter2/orders":          "HOST:PORT",
 		"kafka://k1":                         "topic's name",
 		"kafka://k1/a/b":                     "topic's name",
-		"kafka://k1/t?protocol=avro":         "raw, debezium",
+		"kafka://k1/t?protocol=open":         "raw, debezium",
 		"kafka://k1/t?required-acks=1":       "required-acks must be",
 		"kafka://k1/t?sasl-user=feed":        "go together",
 		"kafka://k1/t?sasl-password=hunter2": "sasl-password must be secret:NAME",
 		"kafka://k1/t?schemas=true":          "needs protocol=debezium",
 
 		"file:": "names no directory",
-		"file:x?format=parquet&protocol=debezium": "needs format=ndjson",
-		"file:x?file-size=1":                      "a size from 1 KiB",
-		"s3://lake/x":                             "needs access-key",
-		"s3://lake/x?access-key=secret:a&secret-access-key=hunter2":                                  "secret-access-key must be secret:NAME",
+		"file:x?format=parquet&protocol=debezium":                   "needs format=ndjson",
+		"file:x?file-size=1":                                        "a size from 1 KiB",
+		"s3://lake/x?access-key=secret:a":                           "go together",
+		"s3://lake/x?access-key=secret:a&secret-access-key=hunter2": "secret-access-key must be secret:NAME",
 		"s3://lake/x?access-key=secret:a&secret-access-key=secret:b&endpoint=http://a:hunter2@minio": "endpoint must be",
 	} {
 		_, err := Parse(uri)

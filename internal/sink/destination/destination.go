@@ -149,6 +149,8 @@ func (c Checkpoint) Owed() keys.Set {
 type Environment struct {
 	// FileDir holds the file sinks, and SecretDir a file for each secret. Either may be empty.
 	FileDir, SecretDir string
+	// AWSRole lets a URI that has no keys use the role of the process's machine, task or pod.
+	AWSRole bool
 	// TempDir is for files on their way elsewhere.
 	TempDir string
 	// StoreID is the cluster id of the store that the process serves.

@@ -50,19 +50,35 @@ func (p *Params) Err() error {
 	return p.err
 }
 
-// Text returns a parameter as it is, or "".
-func (p *Params) Text(name string) string {
+// List returns each value of a parameter that may be repeated.
+func (p *Params) List(name string) []string {
 	if !slices.Contains(p.known, name) {
 		p.known = append(p.known, name)
 	}
-	if len(p.values[name]) > 1 {
+	if !utf8.ValidString(strings.Join(p.values[name], " ")) {
+		p.Failf("%s must be text in UTF-8", name)
+		return nil
+	}
+	return p.values[name]
+}
+
+// Text returns a parameter as it is, or "".
+func (p *Params) Text(name string) string {
+	values := p.List(name)
+	if len(values) > 1 {
 		p.Failf("%s is given twice", name)
 	}
-	if !utf8.ValidString(p.values.Get(name)) {
-		p.Failf("%s must be text in UTF-8", name)
+	return cmp.Or(values...)
+}
+
+// URL reads that of an HTTP server, which must hold no password.
+func (p *Params) URL(name string) string {
+	text := p.Text(name)
+	if u, err := url.Parse(text); text != "" && (err != nil || u.Host == "" || u.User != nil || u.Scheme != "http" && u.Scheme != "https") {
+		p.Failf("%s must be http://HOST:PORT/PATH or https://HOST:PORT/PATH, with no user or password", name)
 		return ""
 	}
-	return p.values.Get(name)
+	return text
 }
 
 // Choice returns one of choices, in whatever case it was given, or otherwise fallback.

@@ -45,7 +45,10 @@ var canalOps = [...]string{
 const canalOpMark = `,"isDdl":false,"type":"`
 
 // canal is the protocol canal-json.
-type canal struct{ extension bool }
+type canal struct {
+	zone
+	extension bool
+}
 
 type canalTable struct {
 	canal
@@ -56,21 +59,15 @@ type canalTable struct {
 }
 
 // Shape leaves out the extension, whose field in a row every reader skips.
-func (canal) Shape() string { return "protocol=canal-json" }
+func (c canal) Shape() string { return "protocol=canal-json" + c.shape() }
 
 func (c canal) WithPlainKeys() Protocol { return c }
 func (c canal) Unwrapped() Protocol     { return c }
 
 func (c canal) Table(table *fairfeedv1.Table) Table {
-	t := &canalTable{canal: c, members: members(table.Columns), rowKey: rowKey{columns: table.Columns, keyColumns: schema.KeyColumns(table)}}
-	var primary []string
-	if len(table.Indexes) > 0 && table.Indexes[0].Primary {
-		for _, part := range table.Indexes[0].Parts {
-			primary = append(primary, part.Column)
-		}
-	}
+	t := &canalTable{canal: c, members: members(table.Columns), rowKey: rowKey{zone: c.zone, columns: table.Columns, keyColumns: schema.KeyColumns(table)}}
 	names := fmt.Sprintf(`"database":%s,"table":%s`, quoted(table.Database), quoted(table.Name))
-	t.keyOpening, t.opening = fmt.Sprintf(`{%s,"key":`, names), fmt.Sprintf(`{"id":0,%s,"pkNames":%s`, names, marshal(primary))
+	t.keyOpening, t.opening = fmt.Sprintf(`{%s,"key":`, names), fmt.Sprintf(`{"id":0,%s,"pkNames":%s`, names, marshal(primaryKey(table)))
 
 	types := []byte(`,"sql":"","sqlType":`)
 	start := len(types)
@@ -109,7 +106,7 @@ func (t *canalTable) AppendKey(dst, storeKey []byte, values []row.Value) []byte 
 		dst = appendRowID(dst, storeKey)
 	}
 	for _, i := range t.keyColumns {
-		dst = appendCanalValue(append(dst, t.members[i]...), &values[i])
+		dst = t.appendMember(dst, i, &values[i])
 	}
 	return append(endObject(dst, start), '}')
 }
@@ -135,29 +132,37 @@ func (t *canalTable) appendRow(dst []byte, values []row.Value) []byte {
 	dst = append(dst, '[')
 	start := len(dst)
 	for i := range values {
-		dst = appendCanalValue(append(dst, t.members[i]...), &values[i])
+		dst = t.appendMember(dst, i, &values[i])
 	}
 	return append(endObject(dst, start), ']')
 }
 
-func appendCanalValue(dst []byte, v *row.Value) []byte {
-	switch v.Kind() {
+func (t *canalTable) appendMember(dst []byte, column int, v *row.Value) []byte {
+	switch dst = append(dst, t.members[column]...); v.Kind() {
 	case row.Null:
 		return append(dst, "null"...)
 	case row.Text, row.JSON:
 		return appendText(dst, v.Bytes())
 	case row.Binary:
 		return jsontext.AppendLatin1(dst, v.Bytes())
-	case row.Enum, row.Set:
-		dst = strconv.AppendUint(append(dst, '"'), v.Uint64(), 10)
-	case row.Float:
-		dst = strconv.AppendFloat(append(dst, '"'), v.Float64(), 'f', -1, 32)
-	case row.Double:
-		dst = strconv.AppendFloat(append(dst, '"'), v.Float64(), 'f', -1, 64)
-	default:
-		dst = v.AppendSQL(append(dst, '"'))
 	}
-	return append(dst, '"')
+	var space row.Value
+	return append(appendPlain(append(dst, '"'), t.rowKey.local(t.columns[column], v, &space)), '"')
+}
+
+// appendPlain appends the text that TiCDC has for a value.
+func appendPlain(dst []byte, v *row.Value) []byte {
+	switch v.Kind() {
+	case row.Null:
+		return append(dst, "null"...)
+	case row.Enum, row.Set:
+		return strconv.AppendUint(dst, v.Uint64(), 10)
+	case row.Float:
+		return strconv.AppendFloat(dst, v.Float64(), 'f', -1, 32)
+	case row.Double:
+		return strconv.AppendFloat(dst, v.Float64(), 'f', -1, 64)
+	}
+	return v.AppendSQL(dst)
 }
 
 func appendCanalOp(dst []byte, op string, commitTS uint64, nowMillis int64) []byte {

@@ -158,6 +158,10 @@ func record(field, name string, fields ...connectSchema) connectSchema {
 	return connectSchema{Type: "struct", Name: name, Field: field, Optional: true, Fields: fields}
 }
 
+func arrayOf(field string, items connectSchema) connectSchema {
+	return connectSchema{Type: "array", Field: field, Optional: true, Items: &items}
+}
+
 func schemas(options Options, name string) (key, envelope connectSchema) {
 	connectType := map[Format]string{Bytes: "bytes", Base64: "bytes", Text: "string"}
 	row := []connectSchema{required("key", connectType[options.Keys]), optional("value", connectType[options.Values])}
@@ -172,9 +176,7 @@ func schemas(options Options, name string) (key, envelope connectSchema) {
 		record("message", "fairfeed.Notice",
 			required("subscription", "string"), required("part", "int32"), required("parts", "int32"), required("generation", "int64"),
 			required("session", "int64"), optional("epoch", "string"), optional("watermark", "string"),
-			connectSchema{Type: "array", Field: "clear", Optional: true, Items: &cleared},
-			connectSchema{Type: "array", Field: "clear_own", Optional: true, Items: &cleared},
-			connectSchema{Type: "array", Field: "left_out", Optional: true, Items: &leftOut}),
+			arrayOf("clear", cleared), arrayOf("clear_own", cleared), arrayOf("left_out", leftOut)),
 		required("op", "string"),
 		optional("ts_ms", "int64"),
 	}}

@@ -16,6 +16,7 @@ var debeziumOps = [...]byte{fairfeedv1.Row_INSERT: 'c', fairfeedv1.Row_UPDATE: '
 
 // debezium is that protocol for tables.
 type debezium struct {
+	zone
 	cluster string
 	// wrapped puts each key and value under payload, and schemas puts its schema beside that.
 	wrapped, schemas bool
@@ -109,17 +110,20 @@ func namePart(name string) string {
 	return name
 }
 
-func envelopeSchema(name string, images ...connectSchema) connectSchema {
+func sourceSchema() connectSchema {
 	snapshot := logical("string", "data.Enum", "allowed", "true,last,false,incremental")
 	snapshot.Field, snapshot.Optional, snapshot.Default = "snapshot", true, "false"
-	source := connectSchema{Type: "struct", Name: "io.debezium.connector.mysql.Source", Field: "source", Fields: []connectSchema{
+	return connectSchema{Type: "struct", Name: "io.debezium.connector.mysql.Source", Field: "source", Fields: []connectSchema{
 		required("version", "string"), required("connector", "string"), required("name", "string"), required("ts_ms", "int64"), snapshot,
 		required("db", "string"), optional("sequence", "string"), optional("table", "string"), required("server_id", "int64"), optional("gtid", "string"),
 		required("file", "string"), required("pos", "int64"), required("row", "int32"), optional("thread", "int64"), optional("query", "string"),
 	}}
+}
+
+func envelopeSchema(name string, images ...connectSchema) connectSchema {
 	transaction := record("transaction", "event.block", required("id", "string"), required("total_order", "int64"), required("data_collection_order", "int64"))
 	transaction.Version = 1
-	return connectSchema{Type: "struct", Name: name + ".Envelope", Version: 1, Fields: append(images, source, required("op", "string"), optional("ts_ms", "int64"), transaction)}
+	return connectSchema{Type: "struct", Name: name + ".Envelope", Version: 1, Fields: append(images, sourceSchema(), required("op", "string"), optional("ts_ms", "int64"), transaction)}
 }
 
 func (d debezium) opening(s connectSchema) string {

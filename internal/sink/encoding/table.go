@@ -28,6 +28,9 @@ type Protocol interface {
 	AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool)
 	// Watermark returns the key and the value of TiCDC's message for one.
 	Watermark(ts uint64, nowMillis int64) (key, value []byte)
+	// DDL returns TiCDC's message for one, and whether that goes to every partition or to the first. Avro has none.
+	DDL(_ DDL, nowMillis int64) (key, value []byte, everywhere bool)
+	Hasher(*fairfeedv1.Table) *Hasher
 	// Resembles reports whether a reader of this protocol could take a value that another program has written.
 	Resembles(value []byte) bool
 }
@@ -38,16 +41,16 @@ type Table interface {
 	AppendKey(dst, storeKey []byte, values []row.Value) []byte
 	// CheckKey fails if other values could be written as the same key. It takes nil for no row.
 	CheckKey(values []row.Value) error
-	// AppendValue needs an update's previous values.
+	// AppendValue needs an update's previous values. It appends nothing if the row's record is a tombstone.
 	AppendValue(dst []byte, r *row.Row, nowMillis int64) []byte
 }
 
 var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,128}$`)
 
 // ParseBoth is Parse for a destination that also takes tables in a Protocol. That is nil if the parameters do not suit tables.
-// With extension, canal-json's rows have TiDB's own fields.
+// With extension, the rows of canal-json and Avro have TiDB's own fields.
 func ParseBoth(params *destination.Params, extension bool) (_ Options, suitsKeys bool, _ Protocol) {
-	name := params.Choice("protocol", "", "raw", "debezium", "canal-json")
+	name := params.Choice("protocol", "", "raw", "debezium", "canal-json", "avro")
 	options, schemas := parseFormats(params, name == "debezium")
 	plain := debezium{cluster: "default", wrapped: schemas != "false", schemas: schemas != "false", decimals: "exact", unsigned: "exact"}
 	d := debezium{
@@ -56,13 +59,23 @@ func ParseBoth(params *destination.Params, extension bool) (_ Options, suitsKeys
 		decimals: params.Choice("debezium-decimal-handling-mode", plain.decimals, "exact", "double", "string"),
 		unsigned: params.Choice("debezium-bigint-unsigned-handling-mode", plain.unsigned, "exact", "long", "string"),
 	}
+	z := parseZone(params)
+	a := avro{
+		zone: z, extension: extension, decimals: params.Choice("avro-decimal-handling-mode", "precise", "precise", "string"),
+		// TiCDC's default is long, which wraps values from 2^63 on.
+		unsigned: params.Choice("avro-bigint-unsigned-handling-mode", "string", "string", "long"),
+	}
 	hasFormats := options.Keys != Bytes || options.Values != Bytes
-	suitsKeys = name != "canal-json" && d == plain
+	suitsKeys = name != "canal-json" && name != "avro" && d == plain && z.location == nil
 	switch {
 	case !clusterID.MatchString(d.cluster):
 		params.Failf("cluster-id must be up to 128 letters, digits, '_' and '-'")
 	case d != plain && name != "debezium":
 		params.Failf("cluster-id and the parameters that begin with debezium- need protocol=debezium")
+	case name != "avro" && (a.decimals != "precise" || a.unsigned != "string"):
+		params.Failf("the parameters that begin with avro- need protocol=avro")
+	case z.location != nil && (name == "debezium" || name == "raw"):
+		params.Failf("time-zone is for canal-json and Avro, whose times have no mark")
 	case schemas == "true" && !d.schemas:
 		params.Failf("schemas=true cannot go with debezium-disable-schema=true")
 	case hasFormats && !suitsKeys:
@@ -73,8 +86,10 @@ func ParseBoth(params *destination.Params, extension bool) (_ Options, suitsKeys
 		return options, suitsKeys, nil
 	case name == "debezium":
 		return options, suitsKeys, d
+	case name == "avro":
+		return options, suitsKeys, a
 	}
-	return options, suitsKeys, canal{extension}
+	return options, suitsKeys, canal{z, extension}
 }
 
 // members returns the text before each column's value in an object.
@@ -82,6 +97,15 @@ func members(columns []*fairfeedv1.Column) []string {
 	names := make([]string, len(columns))
 	for i, c := range columns {
 		names[i] = "," + quoted(c.Name) + ":"
+	}
+	return names
+}
+
+func primaryKey(table *fairfeedv1.Table) (names []string) {
+	if len(table.Indexes) > 0 && table.Indexes[0].Primary {
+		for _, part := range table.Indexes[0].Parts {
+			names = append(names, part.Column)
+		}
 	}
 	return names
 }
@@ -104,6 +128,7 @@ func appendRowID(dst, storeKey []byte) []byte {
 
 // rowKey is the columns of a table's key.
 type rowKey struct {
+	zone
 	columns []*fairfeedv1.Column
 	// keyColumns has places among those. It is nil if the row id stands in.
 	keyColumns []int
@@ -121,9 +146,12 @@ func (k *rowKey) CheckKey(values []row.Value) error {
 			if _, valid := v.Time(); !valid && k.replacesDates {
 				return fmt.Errorf("its key's column %q has a date that no calendar has, which Debezium cannot tell from others, as protocol=canal-json can", c.Name)
 			}
+			if err := k.checkUnique(c, v); err != nil {
+				return err
+			}
 		default:
 			if v.Kind() == row.Text && !utf8.Valid(v.Bytes()) {
-				return fmt.Errorf("its key's column %q has text that is not UTF-8, which JSON cannot tell from other text unless the column is VARBINARY", c.Name)
+				return fmt.Errorf("its key's column %q has text that is not UTF-8, which its record cannot tell from other text unless the column is VARBINARY", c.Name)
 			}
 		}
 	}

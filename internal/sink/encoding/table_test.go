@@ -43,6 +43,16 @@ func rowOf(table *fairfeedv1.Table) *row.Row {
 	return &row.Row{Op: fairfeedv1.Row_INSERT, CommitTS: ts, Values: values, PreviousValues: values}
 }
 
+// columnOf takes a type's name, perhaps with "unsigned" or one digit for both its length and its scale.
+func columnOf(sqlType, value string) *fairfeedv1.Column {
+	name, detail, _ := strings.Cut(sqlType, " ")
+	c := &fairfeedv1.Column{Name: "c", Type: fairfeedv1.Column_Type(fairfeedv1.Column_Type_value[name]), OriginalDefault: &value, Members: []string{"a", "b"}}
+	if c.Unsigned = detail == "unsigned"; !c.Unsigned && detail != "" {
+		c.Length, c.Scale = new(uint32(detail[0]-'0')), new(uint32(detail[0]-'0'))
+	}
+	return c
+}
+
 func TestEachTypeIsWrittenAsTiCDCsReadersExpect(t *testing.T) {
 	for _, test := range []struct{ sqlType, value, jdbc, canal, connect, debezium string }{
 		{"TINYINT", "-128", "-6", `"-128"`, "int16", "-128"},
@@ -73,13 +83,7 @@ func TestEachTypeIsWrittenAsTiCDCsReadersExpect(t *testing.T) {
 		{"JSON", `["a"]`, "12", `"[\"a\"]"`, `string","name":"io.debezium.data.Json`, `"[\"a\"]"`},
 		{"VECTOR", "[1,2]", "12", `"[1,2]"`, "string", `"[1,2]"`},
 	} {
-		name, detail, _ := strings.Cut(test.sqlType, " ")
-		c := &fairfeedv1.Column{Name: "c", Type: fairfeedv1.Column_Type(fairfeedv1.Column_Type_value[name]), OriginalDefault: &test.value, Members: []string{"a", "b"}}
-		if c.Unsigned = detail == "unsigned"; c.Unsigned {
-			name = test.sqlType
-		} else if detail != "" {
-			c.Length, c.Scale = new(uint32(detail[0]-'0')), new(uint32(detail[0]-'0'))
-		}
+		c, name := columnOf(test.sqlType, test.value), strings.TrimRight(test.sqlType, " 0123456789")
 		table := &fairfeedv1.Table{Database: "shop", Name: "t", Columns: []*fairfeedv1.Column{c}}
 		for query, wanted := range map[string][]string{
 			"": {fmt.Sprintf(`{"id":0,"database":"shop","table":"t","pkNames":null,"isDdl":false,"type":"INSERT","es":1000,"ts":2000,"sql":"",`+
@@ -180,4 +184,64 @@ func TestADateThatIsReplacedIsNoKey(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATimestampHasItsZonesClockAndIsNoKeyWhenThatRepeats(t *testing.T) {
+	for _, test := range []struct {
+		utc, berlin string
+		unique      bool
+	}{
+		{"2024-03-31 01:00:00", "2024-03-31 03:00:00", true},
+		{"2024-10-27 00:59:59", "2024-10-27 02:59:59", true},
+		{"2024-10-27 01:00:00", "2024-10-27 02:00:00", false},
+		{"2024-10-27 01:59:59", "2024-10-27 02:59:59", false},
+		{"2024-10-27 02:00:00", "2024-10-27 03:00:00", true},
+	} {
+		table := &fairfeedv1.Table{
+			Columns: []*fairfeedv1.Column{columnOf("TIMESTAMP", test.utc)},
+			Indexes: []*fairfeedv1.Index{{Primary: true, Parts: []*fairfeedv1.Index_Part{{Column: "c"}}}},
+		}
+		for readers, isKey := range map[string]bool{"copies": test.unique, "events": true} {
+			encoder, r := protocolOf("time-zone=Europe/Berlin&readers="+readers).Table(table), rowOf(table)
+			if got, err := encoder.AppendValue(nil, r, 0), encoder.CheckKey(r.Values); !strings.Contains(string(got), test.berlin) || (err == nil) != isKey {
+				t.Errorf("%s is written as %s for %s: %v", test.utc, got, readers, err)
+			}
+		}
+	}
+}
+
+// The partitions, of 16, are those that TiCDC's own tests expect.
+func TestRowsAreHashedAsByTiCDC(t *testing.T) {
+	for text, want := range map[string]uint32{"t1": 15, "t2": 5, "t3": 3, "t1 col2=22 col1=11": 15, "t1 COL2=22 Col1=11": 5} {
+		words := strings.Fields(text)
+		table := &fairfeedv1.Table{Database: "test", Name: words[0]}
+		for _, word := range words[1:] {
+			name, value, _ := strings.Cut(word, "=")
+			table.Columns = append(table.Columns, &fairfeedv1.Column{Name: name, Type: fairfeedv1.Column_INT, OriginalDefault: &value})
+		}
+		if got := protocolOf("").Hasher(table).Sum(nil, rowOf(table).Values, []int{0, 1}) % 16; got != want {
+			t.Errorf("%s goes to partition %d, want %d", text, got, want)
+		}
+	}
+}
+
+func TestADDLIsAMessageOfItsProtocolWithAKeyOfItsOwn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table, sql := drawTable(t), awkwardText.Draw(t, "sql")
+		for _, query := range protocols {
+			protocol, seen := protocolOf(query), map[string]bool{}
+			for number, ddl := range []DDL{{Kind: Create, After: table}, {Kind: Drop, Before: table}, {Kind: Rename, Before: table, After: table}} {
+				ddl.SQL, ddl.Number = sql, number
+				key, value, _ := protocol.DDL(ddl, 1)
+				var m struct {
+					SQL, DDL string
+					Payload  struct{ DDL string }
+				}
+				if json.Unmarshal(value, &m) != nil || m.SQL+m.DDL+m.Payload.DDL != sql || !protocol.Resembles(value) || !json.Valid(key) || seen[string(key)] {
+					t.Fatalf("got %s: %s", key, value)
+				}
+				seen[string(key)] = true
+			}
+		}
+	})
 }

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/fairfeed/fairfeed/internal/sink/aws"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -42,16 +42,14 @@ type bucketConfig struct {
 	endpoint             *url.URL
 	lookup               minio.BucketLookupType
 	tls                  destination.TLS
-
-	accessKey, secretKey, sessionToken destination.Secret
+	identity             aws.Identity
 }
 
 func parseBucket(uri *url.URL, params *destination.Params) (connector, error) {
 	c := &bucketConfig{
 		name: uri.Host, prefix: strings.Trim(path.Clean("/"+uri.Path), "/"),
-		region:    cmp.Or(params.Text("region"), "us-east-1"),
-		accessKey: params.Secret("access-key"), secretKey: params.Secret("secret-access-key"), sessionToken: params.Secret("session-token"),
-		tls: params.TLS(),
+		region:   cmp.Or(params.Text("region"), "us-east-1"),
+		identity: aws.ParseIdentity(params), tls: params.TLS(),
 	}
 	endpoint, err := url.Parse(cmp.Or(params.Text("endpoint"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Host == "" || endpoint.User != nil || endpoint.RawQuery != "" || strings.Trim(endpoint.Path, "/") != "" ||
@@ -60,9 +58,6 @@ func parseBucket(uri *url.URL, params *destination.Params) (connector, error) {
 	}
 	c.endpoint = endpoint
 	c.lookup = map[string]minio.BucketLookupType{"": minio.BucketLookupAuto, "true": minio.BucketLookupPath, "false": minio.BucketLookupDNS}[params.Choice("force-path-style", "", "true", "false")]
-	if c.accessKey == "" || c.secretKey == "" {
-		params.Failf("it needs access-key=secret:NAME and secret-access-key=secret:NAME")
-	}
 	if c.name == "" {
 		return nil, errors.New("it names no bucket; write s3://BUCKET/PREFIX")
 	}
@@ -78,15 +73,13 @@ type bucket struct {
 }
 
 func (c *bucketConfig) connect(env destination.Environment) (place, error) {
-	accessKey, accessErr := env.Read(c.accessKey)
-	secretKey, secretErr := env.Read(c.secretKey)
-	token, tokenErr := env.Read(c.sessionToken)
+	credentials, keysErr := c.identity.Credentials(env)
 	transport, tlsErr := env.Transport(c.tls, concurrentSmallFinishes)
-	if err := cmp.Or(accessErr, secretErr, tokenErr, tlsErr); err != nil {
+	if err := cmp.Or(keysErr, tlsErr); err != nil {
 		return nil, err
 	}
 	client, err := minio.New(c.endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(accessKey, secretKey, token), Region: c.region, BucketLookup: c.lookup,
+		Creds: credentials, Region: c.region, BucketLookup: c.lookup,
 		Secure: c.endpoint.Scheme == "https", Transport: transport, MaxRetries: requestTries,
 	})
 	if err != nil {

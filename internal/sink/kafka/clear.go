@@ -29,11 +29,7 @@ func (k *kafka) CheckClear(ctx context.Context, env destination.Environment) err
 	if !k.needsEveryKey() || !k.takesKeys {
 		return nil
 	}
-	_, options, err := k.connection(env)
-	if err != nil {
-		return err
-	}
-	client, err := kgo.NewClient(append(options, kgo.SeedBrokers(k.brokers...))...)
+	client, err := k.newClient(env)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,17 @@
 package kafka
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/mysql"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 var errWatermarksOfParts = destination.Permanentf("TiCDC's watermarks name no part, so readers would take one part's for that of all; " +
@@ -27,6 +31,8 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		} else if err := w.checkNoneLost(); err != nil {
 			return err
 		}
+		announced := s.Changes
+		s.Changes = w.deletingRehashed(s.Changes)
 		step, err := w.tables.Take(s)
 		defined := step.Defined
 		switch {
@@ -46,19 +52,78 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		if err := w.checkChangesSeen(s); err != nil {
 			return err
 		}
+		if err := w.checkChanged(s.Changes, defined); err != nil {
+			return err
+		}
 		if err := w.vacate(w.tables.Vacated(step, w.register.tables), defined); err != nil {
 			return err
 		}
 		if err := w.emptyEventTopics(w.topicsOf(defined), nil); err != nil {
 			return err
 		}
-		return w.enter(defined)
+		if err := w.enter(defined); err != nil {
+			return err
+		}
+		return w.addDDLs(announced)
 	})
+}
+
+// checkChanged finds what would stop the sink at the tables of a schema change, before any row is deleted.
+func (w *tableWriter) checkChanged(changes []*fairfeedv1.TableChange, defined []int64) error {
+	for _, c := range changes {
+		if c.After == nil {
+			continue
+		}
+		id := schema.PhysicalIDs(c.After)[0]
+		t := w.tables.ByID[id]
+		if w.registry != nil {
+			if err := w.compile(t); err != nil {
+				return err
+			}
+		}
+		if !t.partitioning.byKey() && !slices.Contains(defined, id) {
+			if err := w.enterSpread(t, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addDDLs sends a rename to the topic of the former name, as TiCDC does.
+func (w *tableWriter) addDDLs(changes []*fairfeedv1.TableChange) error {
+	if !w.ddl {
+		return nil
+	}
+	var topic *description
+	for _, ddl := range mysql.Statements(changes) {
+		ddl.CommitTS = w.tables.TS
+		// A name that only breaks a cycle of renames has no topic.
+		if named := w.topics[w.topicOf(cmp.Or(ddl.Before, ddl.After))]; named != nil {
+			topic = named
+		}
+		if topic == nil || !w.isIntact(topic) {
+			continue
+		}
+		key, value, everywhere := w.protocol.DDL(ddl, w.nowMillis)
+		for partition := int32(0); partition == 0 || everywhere && int(partition) < topic.allPartitions; partition++ {
+			err := w.addWhole(w.address(w.records.newRecord(key, value, ddlOp, ddl.CommitTS), nil, topic.name, partition))
+			if isTooLarge(err) {
+				return destination.Permanentf("topic %s refuses the message of a DDL: %w; raise that limit", topic.name, err)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return w.commit()
 }
 
 // matchList makes the topics match the tables with which a stream begins, whatever has happened since the register was written.
 func (w *tableWriter) matchList(step addressed.Step) error {
 	if err := w.migrate(); err != nil {
+		return err
+	}
+	if err := w.checkTopicsKept(); err != nil {
 		return err
 	}
 	if err := w.settleUnseen(); err != nil {

@@ -9,6 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -18,6 +20,9 @@ func (w *tableWriter) enter(ids []int64) error {
 	if err != nil {
 		return err
 	}
+	if err := w.checkOneTableEach(ids); err != nil {
+		return err
+	}
 	w.sizeBatches()
 	starts, err := w.adopt(topics)
 	if err != nil {
@@ -25,10 +30,10 @@ func (w *tableWriter) enter(ids []int64) error {
 	}
 	for _, id := range ids {
 		t := w.tables.ByID[id]
-		if err := w.enterSpread(t); err != nil {
+		entry, known := w.register.tables[id]
+		if err := w.enterSpread(t, known); err != nil {
 			return err
 		}
-		entry, known := w.register.tables[id]
 		if !known {
 			entry = tableEntry{Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
 		}
@@ -37,6 +42,37 @@ func (w *tableWriter) enter(ids []int64) error {
 		}
 	}
 	return w.commit()
+}
+
+// checkOneTableEach is for Avro. A topic's subject has one table's schemas, and two tables' keys could be the same.
+func (w *tableWriter) checkOneTableEach(ids []int64) error {
+	if w.registry == nil || len(ids) == 0 {
+		return nil
+	}
+	names := map[string]addressed.Name{}
+	for _, t := range w.tables.ByID {
+		if other, taken := names[t.topic]; taken && other != t.FullName() {
+			return destination.Permanentf("with Avro a topic takes one table, and %s would take %q.%q and %q.%q; "+
+				"put {schema} and {table} in the topic, or give one of them a dispatcher", t.topic, other.Database, other.Table, t.Database, t.Name)
+		}
+		names[t.topic] = t.FullName()
+	}
+	return nil
+}
+
+// checkTopicsKept stops a sink whose dispatchers would leave some rows behind in another topic.
+func (w *tableWriter) checkTopicsKept() error {
+	for id, t := range w.tables.ByID {
+		switch entry, known := w.register.tables[id]; {
+		case !known || entry.Name != t.FullName() || entry.Topic == t.topic:
+		case w.eventsOnly:
+			w.removeTable(id)
+		default:
+			return destination.Permanentf("table %q.%q has its rows in topic %s, and the URI would send it to %s; put its dispatcher back. "+
+				"To move it, remove it from the subscription, update the URI, and add it again", t.Database, t.Name, entry.Topic, t.topic)
+		}
+	}
+	return nil
 }
 
 // provideTopics gives the tables of a topic its second name, if Kafka refuses the first.
@@ -49,7 +85,7 @@ func (w *tableWriter) provideTopics(ids []int64) ([]*description, error) {
 			return topics, err
 		}
 		for _, id := range ids {
-			if t := w.tables.ByID[id]; t.topic == refused.name && t.topic == topicOf(w.path, t.Table.Table) {
+			if t := w.tables.ByID[id]; t.topic == refused.name && t.topic == w.dispatcherOf(t.Table.Table).topicOf(t.Table.Table) {
 				t.topic, renamed = secondName(t.topic), true
 			}
 		}

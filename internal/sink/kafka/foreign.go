@@ -61,8 +61,8 @@ func (w *tableWriter) chooseProtocol() error {
 
 // check tries the one topic of a URI that names no tables. Any others are tried as their tables come.
 func (w *tableWriter) check() error {
-	if !topicName.MatchString(w.path) {
-		return nil
+	if err := w.registry.Check(w.ctx, w.env); err != nil || !topicName.MatchString(w.path) {
+		return err
 	}
 	topics := w.topicsNamed([]string{w.path})
 	if err := w.findTopics(w.client, w.createTopic, topics...); err != nil {

@@ -15,9 +15,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sasl"
-	"github.com/twmb/franz-go/pkg/sasl/plain"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
@@ -26,6 +23,7 @@ import (
 const (
 	defaultPort   = "9092"
 	defaultPrefix = "fairfeed-"
+	tokenTimeout  = 5 * time.Second
 	// maxMessageBytes stays under the 100 MiB that brokers allow a request by default.
 	maxMessageBytes = 64 << 20
 )
@@ -46,10 +44,13 @@ type kafka struct {
 	encoding  encoding.Options
 	takesKeys bool
 	protocol  encoding.Protocol
-	// tombstones has one follow each delete of a table's row.
-	tombstones bool
-	codec      kgo.CompressionCodec
-	watermarks bool
+	// registry is nil unless the protocol is Avro.
+	registry    *encoding.Registry
+	dispatchers []dispatcher
+	// tombstones has one follow each delete of a table's row, and ddl has schema changes announced.
+	tombstones, ddl bool
+	codec           kgo.CompressionCodec
+	watermarks      bool
 	// eventsOnly says that no reader keeps a copy of the rows.
 	eventsOnly bool
 	// broadcasts lets a table whose key was replaced go to every partition.
@@ -63,10 +64,9 @@ type kafka struct {
 	// prefix begins the transactional ids and the name of the register.
 	prefix string
 
-	enableTLS       bool
-	tls             destination.TLS
-	mechanism, user string
-	password        destination.Secret
+	enableTLS bool
+	tls       destination.TLS
+	signIn    signIn
 
 	timeout, flushInterval time.Duration
 
@@ -84,9 +84,12 @@ type kafka struct {
 
 // Parse reads kafka://HOST:PORT,HOST:PORT/TOPIC.
 func Parse(uri *url.URL, params *destination.Params) (destination.Destination, error) {
+	extension, isAvro := params.Bool("enable-tidb-extension", false), strings.EqualFold(params.Text("protocol"), "avro")
 	k := &kafka{
 		path:       strings.TrimPrefix(uri.Path, "/"),
-		watermarks: params.Bool("watermarks", params.Bool("enable-tidb-extension", false)),
+		watermarks: params.Bool("watermarks", extension && !isAvro),
+		// This is for TiCDC's readers of DDLs. It is off because Flink fails on them. See journal/from-ticdc.md.
+		ddl: params.Bool("ddl", false),
 		// This lets compaction drop a deleted row's values. It is off because TiCDC writes none, and its readers may fail on one. See journal/tables-in-kafka.md.
 		tombstones:         params.Bool("tombstones", false),
 		createTopic:        params.Bool("auto-create-topic", true),
@@ -100,16 +103,15 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		codec:              codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")],
 		clientID:           cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
 		tls:                params.TLS(),
-		mechanism:          params.Choice("sasl-mechanism", "", "plain", "scram-sha-256", "scram-sha-512"),
-		user:               params.Text("sasl-user"),
-		password:           params.Secret("sasl-password"),
+		signIn:             parseSignIn(params),
 		timeout:            params.Duration("write-timeout", 10*time.Second, transactionTimeout/3),
 		flushInterval:      params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
 		tallyBytes:         tallyBytes,
 		checkpointInterval: checkpointInterval,
 	}
-	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, k.watermarks)
-	k.takesKeys = k.takesKeys && topicName.MatchString(k.path)
+	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, isAvro && extension || !isAvro && k.watermarks)
+	k.registry, k.dispatchers = encoding.ParseRegistry(params, k.protocol), parseDispatchers(params, k.path, isAvro)
+	k.takesKeys = k.takesKeys && topicName.MatchString(k.path) && !k.ddl && len(k.dispatchers) == 1 && k.dispatchers[0].Kind == ""
 	k.batches.Start(maxMessageBytes, maxMessageBytes)
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
@@ -120,8 +122,8 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		params.Failf("delete-retention must be at least %s", leastDeleteRetention)
 	case !topicName.MatchString(registerName(k.prefix, k.path)):
 		params.Failf("name-prefix must have at most 200 letters, digits, '.', '_' and '-'")
-	case (k.mechanism == "") != (k.user == "") || (k.user == "") != (k.password == ""):
-		params.Failf("sasl-mechanism, sasl-user and sasl-password go together")
+	case isAvro && (k.ddl || k.tombstones):
+		params.Failf("ddl and tombstones cannot go with protocol=avro, which has no message for a DDL, and only a tombstone for a delete")
 	}
 	for host := range strings.SplitSeq(uri.Host, ",") {
 		broker, err := url.Parse("//" + host)
@@ -130,8 +132,8 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		}
 		k.brokers = append(k.brokers, net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), defaultPort)))
 	}
-	if !topicName.MatchString(fillTopic(k.path, "schema", "table")) {
-		return nil, errors.New("its path must be a topic's name, of up to 249 letters, digits, '.', '_' and '-'; for tables it may have {schema} and {table}")
+	if !isTopicPattern(k.path) {
+		return nil, errors.New("its path " + wantedTopic)
 	}
 	return k, nil
 }
@@ -174,11 +176,7 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 }
 
 func (k *kafka) ping(ctx context.Context, env destination.Environment) error {
-	_, connection, err := k.connection(env)
-	if err != nil {
-		return err
-	}
-	client, err := kgo.NewClient(append(connection, kgo.SeedBrokers(k.brokers...))...)
+	client, err := k.newClient(env)
 	if err != nil {
 		return err
 	}
@@ -256,19 +254,18 @@ func (k *kafka) connection(env destination.Environment) (destination.DialFunc, [
 		return nil, nil, err
 	}
 	options := []kgo.Opt{kgo.ClientID(k.clientID), kgo.Dialer(dial), kgo.DisableClientMetrics()}
-	if k.mechanism == "" {
+	if k.signIn == nil {
 		return dial, options, nil
 	}
-	password, err := env.Read(k.password)
-	return dial, append(options, kgo.SASL(k.sasl(password))), err
+	mechanism, err := k.signIn(env)
+	return dial, append(options, kgo.SASL(mechanism)), err
 }
 
-func (k *kafka) sasl(password string) sasl.Mechanism {
-	switch k.mechanism {
-	case "scram-sha-256":
-		return scram.Auth{User: k.user, Pass: password}.AsSha256Mechanism()
-	case "scram-sha-512":
-		return scram.Auth{User: k.user, Pass: password}.AsSha512Mechanism()
+// newClient returns one for a request or two, outside any writer.
+func (k *kafka) newClient(env destination.Environment) (*kgo.Client, error) {
+	_, options, err := k.connection(env)
+	if err != nil {
+		return nil, err
 	}
-	return plain.Auth{User: k.user, Pass: password}.AsMechanism()
+	return kgo.NewClient(append(options, kgo.SeedBrokers(k.brokers...))...)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -39,6 +40,12 @@ func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEnt
 		if err != nil {
 			return err
 		}
+	}
+	if len(found.byForm) > 0 && slices.ContainsFunc(w.dispatchers, func(d dispatcher) bool { return d.Kind != "" }) {
+		if w.eventsOnly || len(r.ends) == 1 {
+			return nil
+		}
+		return destination.Permanentf("topic %s has rows that its register has lost track of, so the sink cannot tell how they were partitioned; give it new topics", topic.name)
 	}
 	entry.Partitions, entry.PlainKeys = found.bestCount(), found.arePlain(w, topic.name)
 	for name, s := range found.spreads(*entry) {

@@ -116,7 +116,7 @@ func (p *progress) surveys() []*survey {
 }
 
 func (w *writer) checkpointName() string {
-	return fmt.Sprintf("kafka%d-%d-%d-%d", progressFormat, w.storeID, w.part.ID, w.part.Number)
+	return fmt.Sprintf("kafka%d-%d-%d-%d", progressFormat, w.env.StoreID, w.part.ID, w.part.Number)
 }
 
 // keepsCheckpoints leaves out topics with no ids, whose names may have passed to others.

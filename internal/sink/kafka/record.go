@@ -33,6 +33,7 @@ const (
 	deleteOp    = "delete"
 	clearOp     = "clear"
 	watermarkOp = "watermark"
+	ddlOp       = "ddl"
 
 	// commonHeaders counts those that every record has, which come first.
 	commonHeaders = 5

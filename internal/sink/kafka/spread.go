@@ -19,11 +19,13 @@ import (
 // Flink and Kafka Connect find a row by its values, and take partitions in any order. If a row's delete under a former key were
 // the last of its records in some partition, they could lose it. So rows are hashed by the name's first key for as long as the
 // present one includes that. After any other key, no hash leads to a row's earlier records, so each record must go to every partition.
+// So it is if the URI hashes other columns, and those are replaced.
 // That is wrong for a reader with a state for each partition, so the sink stops unless the URI asks for it.
 type spread struct {
-	Format  int    `json:"format"`
-	TopicID string `json:"topic_id"`
-	// First is a fairfeed.v1.Table with just the first key's columns, and Address its schema.Address.
+	Format  int          `json:"format"`
+	TopicID string       `json:"topic_id"`
+	By      partitioning `json:"by,omitzero"`
+	// First is a fairfeed.v1.Table with just the columns that were first hashed, and Address its schema.Address.
 	First   []byte `json:"first"`
 	Address string `json:"address"`
 	// KeyForm stands in for both if the register was lost, and every record of the name has a key of that form, by which it was hashed.
@@ -44,7 +46,7 @@ type columnName struct {
 func newSpread(t *table, topicID string) spread {
 	first := &fairfeedv1.Table{Database: t.Database, Name: t.Name}
 	key := &fairfeedv1.Index{Primary: true}
-	for _, place := range t.KeyColumns {
+	for _, place := range t.hashed {
 		c := t.Columns[place]
 		first.Columns = append(first.Columns, &fairfeedv1.Column{
 			Name: c.Name, Type: c.Type, Length: c.Length, Scale: c.Scale, Members: c.Members, Nullable: c.Nullable, Unsigned: c.Unsigned,
@@ -52,34 +54,51 @@ func newSpread(t *table, topicID string) spread {
 		first.Indexes, key.Parts = []*fairfeedv1.Index{key}, append(key.Parts, &fairfeedv1.Index_Part{Column: c.Name})
 	}
 	encoded, _ := proto.Marshal(first) // It has been received, so its text is valid.
-	return spread{TopicID: topicID, First: encoded, Address: t.Address}.naming(t, t.KeyColumns)
+	return spread{TopicID: topicID, First: encoded, Address: t.Address}.naming(t, t.hashed)
 }
 
 func (s spread) naming(t *table, places []int) spread {
-	s.TableID, s.Columns = t.Id, nil
+	s.By, s.TableID, s.Columns = t.partitioning, t.Id, nil
 	for _, place := range places {
 		s.Columns = append(s.Columns, columnName{t.Columns[place].Id, t.Columns[place].Name})
 	}
 	return s
 }
 
-// find returns the first key, and the places of its columns in t. It reports false unless t's key has them all, with their values written alike.
+// find returns the columns that were first hashed, and their places in t. It reports false unless t is still hashed by those,
+// or by a key that has them all, and their values are written alike.
 func (s spread) find(t *table) (first *fairfeedv1.Table, places []int, ok bool) {
 	first = new(fairfeedv1.Table)
 	if s.First == nil || proto.Unmarshal(s.First, first) != nil || len(first.Columns) != len(s.Columns) {
 		return nil, nil, false
 	}
 	for i, wanted := range s.Columns {
-		at := slices.IndexFunc(t.KeyColumns, func(place int) bool { return t.Columns[place].Name == wanted.Name })
-		if at < 0 && t.Id == s.TableID {
-			at = slices.IndexFunc(t.KeyColumns, func(place int) bool { return t.Columns[place].Id == wanted.ID })
-		}
-		if at < 0 || !schema.WrittenAlike(first.Columns[i], t.Columns[t.KeyColumns[at]]) {
+		place := s.placeOf(wanted, t)
+		if place < 0 || !schema.WrittenAlike(first.Columns[i], t.Columns[place]) {
 			return nil, nil, false
 		}
-		places = append(places, t.KeyColumns[at])
+		places = append(places, place)
 	}
-	return first, places, (places == nil) == (t.KeyColumns == nil)
+	switch same := s.By.equal(t.partitioning); {
+	case s.By.byKey() || t.partitioning.byKey():
+		return first, places, same && (places == nil) == (t.KeyColumns == nil)
+	case t.lacked != "": // They have been renamed.
+		return first, places, same
+	}
+	return first, places, slices.Equal(places, t.hashed)
+}
+
+// placeOf goes by a key's names, as readers do. It follows any other column's values, unless those were converted.
+func (s spread) placeOf(wanted columnName, t *table) int {
+	byName := slices.IndexFunc(t.Columns, func(c *fairfeedv1.Column) bool { return c.Name == wanted.Name })
+	byID := slices.IndexFunc(t.Columns, func(c *fairfeedv1.Column) bool { return c.Id == wanted.ID && t.Id == s.TableID })
+	switch {
+	case !s.By.byKey() && byID < 0, s.By.byKey() && slices.Contains(t.KeyColumns, byName):
+		return byName
+	case !s.By.byKey(), slices.Contains(t.KeyColumns, byID):
+		return byID
+	}
+	return -1
 }
 
 // after returns the spread once t has the name. form returns its keyForm.
@@ -89,7 +108,7 @@ func (s spread) after(t *table, topicID string, form func() string) spread {
 		return newSpread(t, topicID)
 	case found:
 		return s.naming(t, places)
-	case s.First == nil && !s.Everywhere && (s.Address == t.Address || s.KeyForm == form()):
+	case s.First == nil && !s.Everywhere && t.partitioning.Kind == "" && (s.Address == t.Address || s.KeyForm == form()):
 		s = newSpread(t, topicID)
 		s.Used = true
 	default:
@@ -101,6 +120,12 @@ func (s spread) after(t *table, topicID string, form func() string) spread {
 // nextSpread returns former once t has the name, or why the sink must not go on.
 func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 	topic := w.register.topics[t.topic]
+	if _, _, found := former.find(t); t.lacked != "" && (!found || former.TopicID != topic.ID) {
+		return former, destination.Permanentf("the URI partitions table %q.%q by %s, which it lacks; update the URI", t.Database, t.Name, t.lacked)
+	}
+	if w.eventsOnly && t.partitioning.Kind != "" {
+		former.Used = false // Its next rows may go anywhere.
+	}
 	next := former.after(t, topic.ID, func() string { return t.keyForm(w.protocolOf(topic)) })
 	if former.Everywhere {
 		return next, nil
@@ -112,10 +137,24 @@ func (w *tableWriter) checkSpread(name addressed.Name, s spread, topic topicEntr
 	if !s.Everywhere || topic.Partitions == 1 || w.broadcasts || w.eventsOnly {
 		return nil
 	}
-	return destination.Permanentf("table %q.%q has another key than its earlier records, so a row's records would fall into several "+
+	return destination.Permanentf("table %q.%q has another key or partitioning than its earlier records, so a row's records would fall into several "+
 		"partitions, and readers could lose the row. Add replaced-key=broadcast to the URI to send each to every partition, "+
 		"which suits no reader that keeps a state for each partition, such as Kafka Streams. Or pause the subscription, "+
 		"give it new topics, and `seek --to now --snapshot`", name.Database, name.Table)
+}
+
+// deletingRehashed has a table's rows deleted before they come again, if a hashed column is not the one that it was.
+func (w *tableWriter) deletingRehashed(changes []*fairfeedv1.TableChange) []*fairfeedv1.TableChange {
+	changes = slices.Clone(changes)
+	for i, c := range changes {
+		isGone := func(hashed columnName) bool {
+			return !slices.ContainsFunc(c.After.Columns, func(column *fairfeedv1.Column) bool { return column.Id == hashed.ID })
+		}
+		if c.Overwritten && slices.ContainsFunc(w.register.spreads[addressed.Name{Database: c.After.Database, Table: c.After.Name}].Columns, isGone) {
+			changes[i] = &fairfeedv1.TableChange{Before: c.Before, After: c.After, Emptied: true, Snapshot: true}
+		}
+	}
+	return changes
 }
 
 // findRekeyed returns the stop that each of some ids would cause by having had a record, once those of defined have their names.
@@ -135,10 +174,14 @@ func (w *tableWriter) findRekeyed(ids, defined []int64) map[int64]error {
 	return stops
 }
 
-func (w *tableWriter) enterSpread(t *table) error {
+// enterSpread is told whether the table's present ids may have records.
+func (w *tableWriter) enterSpread(t *table, entered bool) error {
 	former := w.register.spreads[t.FullName()]
+	if _, _, found := former.find(t); entered && !found {
+		former.Used = true
+	}
 	next, err := w.nextSpread(former, t)
-	if err == nil && (next.Format == 0 || next.TableID != former.TableID || next.Everywhere != former.Everywhere || !slices.Equal(next.Columns, former.Columns)) {
+	if err == nil && (next.Format == 0 || !next.By.equal(former.By) || next.TableID != former.TableID || next.Everywhere != former.Everywhere || !slices.Equal(next.Columns, former.Columns)) {
 		w.putSpread(t.FullName(), next)
 	}
 	return err
@@ -154,48 +197,56 @@ func (w *tableWriter) usedSpread(entry tableEntry) spread {
 	return s
 }
 
-// router carries a spread out for one version of a table.
+// router carries a spread out for one version of a table. Any goroutine may use it.
 type router struct {
 	partitions int
 	everywhere bool
-	// first is nil if the record's own key is hashed. Otherwise it writes what is, from the values at places.
+	// The values at places are hashed by hasher, or else written by first as a key that is hashed. Without either, the record's own key is.
+	hasher *encoding.Hasher
 	first  encoding.Table
 	places []int
-	values []row.Value
-	hashed kgo.Record
 }
 
 func (w *tableWriter) newRouter(t *table) *router {
 	topic := w.register.topics[t.topic]
-	r := &router{partitions: topic.Partitions}
 	s, known := w.register.spreads[t.FullName()]
-	switch first, places, found := s.find(t); {
-	case !known:
-	case s.Everywhere || !found:
-		r.everywhere = !w.eventsOnly
-	case s.Address != t.Address:
+	first, places, found := s.find(t)
+	r := &router{partitions: topic.Partitions, everywhere: known && (s.Everywhere || !found) && !w.eventsOnly}
+	switch {
+	case !found:
+	case t.partitioning.Kind != "":
+		r.hasher, r.places = w.protocol.Hasher(first), places
+	case s.Address != t.Address && !s.Everywhere:
 		r.first, r.places = w.protocolOf(topic).Table(first), places
 	}
 	return r
 }
 
+// moves reports whether an update changes the columns that TiCDC's hash takes.
+func (w *tableWriter) moves(t *table, previous, values []row.Value) bool {
+	r, scratch := t.router, w.records.room(0)
+	return r.hasher != nil && r.hasher.Sum(scratch, previous, r.places) != r.hasher.Sum(scratch, values, r.places)
+}
+
 // route appends the record of a row, once for each partition that gets it.
 func (w *tableWriter) route(records []*kgo.Record, r *router, record *kgo.Record, storeKey []byte, values []row.Value) []*kgo.Record {
-	if r.everywhere {
+	switch {
+	case r.everywhere:
 		for record.Partition = range int32(r.partitions) {
 			records = append(records, new(*record))
 		}
 		return records
-	}
-	if r.first == nil {
+	case r.hasher != nil:
+		record.Partition = int32(r.hasher.Sum(w.records.room(0), values, r.places) % uint32(r.partitions))
+	case r.first != nil:
+		w.hashedValues = w.hashedValues[:0]
+		for _, place := range r.places {
+			w.hashedValues = append(w.hashedValues, values[place])
+		}
+		w.hashed.Key = r.first.AppendKey(w.hashed.Key[:0], storeKey, w.hashedValues)
+		record.Partition = int32(w.java.Partition(&w.hashed, r.partitions))
+	default:
 		record.Partition = int32(w.java.Partition(record, r.partitions))
-		return append(records, record)
 	}
-	r.values = r.values[:0]
-	for _, place := range r.places {
-		r.values = append(r.values, values[place])
-	}
-	r.hashed.Key = r.first.AppendKey(r.hashed.Key[:0], storeKey, r.values)
-	record.Partition = int32(w.java.Partition(&r.hashed, r.partitions))
 	return append(records, record)
 }

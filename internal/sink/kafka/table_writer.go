@@ -35,10 +35,12 @@ type tableWriter struct {
 	// mayLackRows says that the subscription is an earlier release's, and has not been told who its readers are.
 	mayLackRows bool
 
-	java      kgo.TopicPartitioner
-	nowMillis int64
-	row       row.Row
-	buffer    row.Buffer
+	java         kgo.TopicPartitioner
+	nowMillis    int64
+	row          row.Row
+	buffer       row.Buffer
+	hashed       kgo.Record
+	hashedValues []row.Value
 	// postponed holds the inserts of the store's transaction at hand until its end. That may yet delete
 	// the same key's values from another row id, and a reader who got the delete second would lose the row.
 	postponed         *sorter.Spool
@@ -51,6 +53,10 @@ type tableWriter struct {
 type table struct {
 	*addressed.Table
 	topic string
+	// hashed has the places of the columns that partitioning names, unless the table lacks one.
+	partitioning partitioning
+	hashed       []int
+	lacked       string
 
 	// These are set at its first row, since most tables of a large subscription are quiet.
 	encoder encoding.Table
@@ -66,15 +72,32 @@ func newTableWriter(of *writer) *tableWriter {
 }
 
 func (w *tableWriter) newTable(described *addressed.Table) (*table, error) {
-	t := &table{Table: described, topic: topicOf(w.path, described.Table)}
-	if _, taken := w.register.topics[secondName(t.topic)]; taken {
-		t.topic = secondName(t.topic)
-	}
+	t := &table{Table: described, topic: w.topicOf(described.Table), partitioning: w.dispatcherOf(described.Table).partitioning}
+	t.hashed, t.lacked = t.partitioning.places(t.Table.Table)
 	if t.Wanders && w.part.Count > 1 {
 		return nil, destination.Permanentf("the key of table %q.%q is not clustered, so the changes of one of its values would come from several parts, "+
 			"out of order; change the subscription to one part, or remove that table from it", t.Database, t.Name)
 	}
 	return t, nil
+}
+
+func (w *tableWriter) topicOf(table *fairfeedv1.Table) string {
+	name := w.dispatcherOf(table).topicOf(table)
+	if _, taken := w.register.topics[secondName(name)]; taken {
+		return secondName(name)
+	}
+	return name
+}
+
+// compile comes before a table's first row.
+func (w *tableWriter) compile(t *table) error {
+	encoder := w.protocolOf(w.register.topics[t.topic]).Table(t.Table.Table)
+	if err := w.registry.Register(w.ctx, w.env, t.topic, encoder); err != nil {
+		return err
+	}
+	w.deadline.Reset(w.timeout)
+	t.encoder = encoder
+	return nil
 }
 
 // protocolOf keeps a topic's keys as they are, since compaction and readers tell rows apart by their bytes.
@@ -150,11 +173,14 @@ func (w *tableWriter) write(c *change.Change) error {
 	return err
 }
 
-// update writes a delete and an insert if the key has changed, or if the two rows do not fit in one record.
+// update writes a delete and an insert if the key or a hashed column has changed, or if the two rows do not fit in one record.
 func (w *tableWriter) update(t *table, c *change.Change, previous, values []row.Value) error {
 	records := w.appendRecords(w.group[:0], t, t.encoder, c, row.Row{Op: fairfeedv1.Row_UPDATE, Values: values, PreviousValues: previous})
 	switch key := records[0].Key; {
 	case t.Handle == fairfeedv1.Table_INTEGER || bytes.Equal(key, t.encoder.AppendKey(w.records.room(len(key)), c.Key, previous)):
+		if w.moves(t, previous, values) {
+			break
+		}
 		if err := w.addWhole(records...); !isTooLarge(err) {
 			return err
 		}
@@ -175,11 +201,14 @@ func (w *tableWriter) decode(c *change.Change) (t *table, values, previous []row
 	if t, err = w.tables.Of(c.Key); err != nil {
 		return nil, nil, nil, err
 	}
-	if t.encoder == nil {
+	if t.router == nil {
 		if !w.isIntact(w.topics[t.topic]) {
 			return nil, nil, nil, t.errLost()
 		}
-		t.encoder, t.router = w.protocolOf(w.register.topics[t.topic]).Table(t.Table.Table), w.newRouter(t)
+		if err := w.compile(t); err != nil {
+			return nil, nil, nil, err
+		}
+		t.router = w.newRouter(t)
 	}
 	values, previous, err = t.Decode(&w.buffer, c)
 	return t, values, previous, err
@@ -208,7 +237,7 @@ func (w *tableWriter) insert(c *change.Change) error {
 	return nil
 }
 
-// deleteAndInsert inserts nothing if values is nil. The delete makes do with the key's columns
+// deleteAndInsert inserts nothing if values is nil. The delete makes do with the key's and the hashed columns
 // if its row is too large: readers may hold an earlier one that was not.
 func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, values []row.Value) error {
 	try := func(encoder encoding.Table, deleted []row.Value) error {
@@ -221,12 +250,11 @@ func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, valu
 	if err := try(t.encoder, previous); !isTooLarge(err) {
 		return err
 	}
-	return try(w.lenientEncoder(t), row.OnlyKey(t.Table.Table, previous))
-}
-
-// lenientEncoder takes NULL in any column outside the key.
-func (w *tableWriter) lenientEncoder(t *table) encoding.Table {
-	return w.protocolOf(w.register.topics[t.topic]).Table(t.withOptionalColumns())
+	bare := row.OnlyKey(t.Table.Table, previous)
+	for _, place := range t.router.places {
+		bare[place] = previous[place]
+	}
+	return try(w.protocolOf(w.register.topics[t.topic]).Table(t.withOptionalColumns()), bare)
 }
 
 func (t *table) withOptionalColumns() *fairfeedv1.Table {
@@ -262,7 +290,7 @@ func (w *tableWriter) appendInsert(records []*kgo.Record, t *table, c *change.Ch
 func (w *tableWriter) appendRecords(records []*kgo.Record, t *table, encoder encoding.Table, c *change.Change, r row.Row) []*kgo.Record {
 	w.row, w.row.CommitTS = r, c.CommitTS
 	storedBytes := len(c.Value) + len(c.PreviousValue)
-	key := encoder.AppendKey(w.records.room(storedBytes+t.addedBytes), c.Key, r.Values)
+	key := t.encoder.AppendKey(w.records.room(storedBytes+t.addedBytes), c.Key, r.Values)
 	both := encoder.AppendValue(key, &w.row, w.nowMillis)
 	w.records.claim(both)
 	t.addedBytes = len(both) - storedBytes
@@ -272,6 +300,9 @@ func (w *tableWriter) appendRecords(records []*kgo.Record, t *table, encoder enc
 		name = deleteOp
 	}
 	record := w.address(w.records.newRecord(both[:len(key)], both[len(key):], name, c.CommitTS), c.Key, t.topic, 0)
+	if len(record.Value) == 0 {
+		record.Value = nil
+	}
 	w.group = w.route(records, t.router, record, c.Key, r.Values)
 	return w.group
 }

@@ -197,7 +197,7 @@ func (w *writer) checkSettings(topic *description) error {
 	switch millis, err := strconv.ParseInt(topic.deleteRetention, 10, 64); {
 	case isRegister && strings.Contains(topic.policy, "delete"):
 		return destination.Permanentf("retention would drop records from its register, topic %s; set cleanup.policy=compact there", topic.name)
-	case isRegister, w.eventsOnly, w.part.Tables && !w.tombstones:
+	case isRegister, w.eventsOnly, w.part.Tables && !w.tombstones && w.registry == nil:
 	case err == nil && millis < leastDeleteRetention.Milliseconds() && strings.Contains(topic.policy, "compact"):
 		return destination.Permanentf("topic %s has delete.retention.ms=%d, so a reader who is further behind would miss deletes, and get no error; "+
 			"set it well over your readers' longest absence, and to at least %d, or add readers=events to the URI if no reader keeps a copy",

@@ -45,7 +45,7 @@ type writer struct {
 	topics     map[string]*description
 	leastLimit int
 	part       destination.Part
-	storeID    uint64
+	env        destination.Environment
 	identity   destination.Identity
 	// foundMark is the latest that was read, if the topic has no id.
 	foundMark       string
@@ -99,7 +99,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{kafka: k, topic: k.path, part: part, storeID: env.StoreID, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
+	w := &writer{kafka: k, topic: k.path, part: part, env: env, dial: dial, life: ctx, transactionalID: transactionalID, notice: encoding.NewNotice(part)}
 	if part.Tables {
 		w.topic = registerName(k.prefix, k.path)
 	}
@@ -144,7 +144,7 @@ func (w *writer) start() error {
 	w.deadline.Reset(w.timeout)
 	w.partitionCount.Store(int32(w.allPartitions))
 	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), w.statedLimit())
-	w.records.source, w.records.store = strconv.AppendUint(nil, w.part.ID, 10), strconv.AppendUint(nil, w.storeID, 10)
+	w.records.source, w.records.store = strconv.AppendUint(nil, w.part.ID, 10), strconv.AppendUint(nil, w.env.StoreID, 10)
 	w.sizeBatches()
 	if err := w.startProducer(max(w.batchBytes, leastClientLimit)); err != nil {
 		return err

@@ -80,6 +80,17 @@ func (v Value) Time() (_ time.Time, ok bool) {
 	return t, c.month != 0 && t.Day() == int(c.day)
 }
 
+// In returns a DateTime as a zone's clock shows it. It leaves NULL and 0000-00-00 as they are.
+func (v Value) In(zone *time.Location) Value {
+	if t, ok := v.Time(); ok {
+		t = t.In(zone)
+		year, month, day := t.Date()
+		hour, minute, second := t.Clock()
+		v.number = civilTime{uint32(year), uint32(month), uint32(day), uint32(hour), uint32(minute), uint32(second), uint32(t.Nanosecond() / 1000)}.pack()
+	}
+	return v
+}
+
 // AppendJSON appends integers and floats as numbers, a Binary as a string in base64, and the rest as SQL prints them.
 // Text that is not UTF-8 becomes {"base64": "…"}.
 func (v Value) AppendJSON(dst []byte) []byte {

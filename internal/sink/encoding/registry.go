@@ -1,0 +1,96 @@
+package encoding
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/sr"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+// Registry is a URI's schema registry, which speaks Confluent's API. The protocols that need none have a nil one.
+type Registry struct {
+	url, user    string
+	password, ca destination.Secret
+}
+
+// ParseRegistry reads the parameters that begin with schema-registry.
+func ParseRegistry(params *destination.Params, protocol Protocol) *Registry {
+	r := Registry{
+		url: params.URL("schema-registry"), user: params.Text("schema-registry-user"),
+		password: params.Secret("schema-registry-password"), ca: params.Secret("schema-registry-ca"),
+	}
+	switch _, needed := protocol.(avro); {
+	case !needed && r == Registry{}:
+		return nil
+	case !needed || r.url == "":
+		params.Failf("protocol=avro and schema-registry go together")
+	case (r.user == "") != (r.password == ""):
+		params.Failf("schema-registry-user and schema-registry-password go together")
+	}
+	return &r
+}
+
+func (r *Registry) call(env destination.Environment, request func(*sr.Client) error) error {
+	password, passwordErr := env.Read(r.password)
+	transport, tlsErr := env.Transport(destination.TLS{CA: r.ca}, 1)
+	if err := cmp.Or(passwordErr, tlsErr); err != nil {
+		return err
+	}
+	defer transport.CloseIdleConnections()
+	options := []sr.ClientOpt{sr.URLs(strings.TrimSuffix(r.url, "/")), sr.HTTPClient(&http.Client{Transport: transport})}
+	if r.user != "" {
+		options = append(options, sr.BasicAuth(r.user, password))
+	}
+	client, err := sr.NewClient(options...)
+	if err == nil {
+		err = request(client)
+	}
+	if err != nil {
+		return fmt.Errorf("the schema registry at %s: %w", r.url, err)
+	}
+	return nil
+}
+
+// Check fails unless the registry answers.
+func (r *Registry) Check(ctx context.Context, env destination.Environment) error {
+	if r == nil {
+		return nil
+	}
+	return r.call(env, func(client *sr.Client) error {
+		_, err := client.SupportedTypes(ctx)
+		return err
+	})
+}
+
+// Register gives a table its schemas' ids, under the subjects that TiCDC has for its topic.
+func (r *Registry) Register(ctx context.Context, env destination.Environment, topic string, table Table) error {
+	t, isAvro := table.(*avroTable)
+	if !isAvro {
+		return nil
+	}
+	return r.call(env, func(client *sr.Client) (err error) {
+		subject := strings.ReplaceAll(topic, ".", "_")
+		if t.keyID, err = register(ctx, client, subject+"-key", t.keySchema); err == nil {
+			t.valueID, err = register(ctx, client, subject+"-value", t.valueSchema)
+		}
+		return err
+	})
+}
+
+func register(ctx context.Context, client *sr.Client, subject string, schema avroRecord) (uint32, error) {
+	id, err := client.RegisterSchema(ctx, subject, sr.Schema{Schema: string(marshal(schema))}, -1, -1)
+	switch refusal, refused := errors.AsType[*sr.ResponseError](err); {
+	case refused && refusal.StatusCode == http.StatusConflict:
+		return 0, destination.Permanentf("the schema of table %s is incompatible with the earlier ones of subject %s: %.1000s; "+
+			"once its readers can take it, lower that subject's compatibility, and resume the subscription", schema.Name, subject, refusal.Message)
+	case refused && refusal.StatusCode == http.StatusUnprocessableEntity:
+		return 0, destination.Permanentf("it refuses the schema of table %s for subject %s: %.1000s", schema.Name, subject, refusal.Message)
+	}
+	return uint32(id), err
+}
