@@ -158,20 +158,23 @@ func (a *applier) plan(p *plan, file specFile) error {
 	want.Copy, p.Action = cmp.Or(want.Copy, have.Copy), "change"
 	differs := p.noteFields(have, want)
 	ofKeys, ofRules := differs("prefixes", "ranges", "parts"), differs("tables", "columns", "where", "new_tables", "swaps", "renames")
-	p.asks = ofKeys || ofRules || differs("sink")
+	ofSink := differs("sink", "routes", "skip")
+	p.asks = ofKeys || ofRules || ofSink
 	var errs []error
-	if differs("sink", "copy", "priority", "scan_rate") {
+	if ofSink || differs("copy", "priority", "scan_rate") {
 		request := &fairfeedv1.UpdateSubscriptionRequest{Name: want.Name, Priority: &want.Priority, ScanRowsPerSecond: &want.ScanRowsPerSecond}
 		if differs("copy") {
 			request.Copy = want.Copy
 		}
-		if differs("sink") && (ofKeys || ofRules) { // In either order, one destination could get what was not meant for it.
+		if ofSink && (ofKeys || ofRules) { // In either order, one destination could get what was not meant for it.
 			return file.errorAt("sink", errors.New("change the sink in one run, and the keys, rules or parts in another"))
-		} else if differs("sink") {
+		} else if ofSink {
 			request.Sink = &want.Sink
 		}
 		if request.GetSink() != "" {
 			request.ChangesOnly, request.Snapshot = a.changesOnly, a.snapshot
+		}
+		if request.GetSink() != "" && differs("sink") {
 			p.Details = append(p.Details, "If that is another destination, it starts at the position, as after update --sink.")
 		}
 		errs = append(errs, addStep(a, p, file, a.api.UpdateSubscription, request, &request.Preview, new(string)))

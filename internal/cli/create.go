@@ -73,7 +73,7 @@ func (in *invocation) create(request *fairfeedv1.CreateSubscriptionRequest, wait
 		p.row("Snapshot:", snapshotPromises[spec.GetStart()])
 		p.forecast(sub)
 		if spec.GetSink() != "" {
-			p.row("Sink:", spec.GetSink())
+			p.sinkURI(spec.GetSink())
 		} else if !wait {
 			p.linef("Read it with: fairfeed consume %s", spec.GetName())
 		}

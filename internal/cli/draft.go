@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/pflag"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // draft gathers a subscription's settings from flags and from a file.
@@ -12,6 +13,7 @@ type draft struct {
 	keys     *fairfeedv1.Keys
 	start    moment
 	snapshot snapshotKind
+	rules    sinkkind.Rules
 	// sqlKeysOnly is part of the request, and is not stored.
 	sqlKeysOnly bool
 	// items has the values that a file gave.
@@ -52,6 +54,7 @@ func newDraft(flags *pflag.FlagSet) *draft {
 		return err
 	})
 	flags.StringVar(&d.spec.Sink, "sink", "", sinkHelp)
+	sinkRuleFlags(flags, &d.rules, "")
 	acceptFamiliarNames(flags)
 	return d
 }
@@ -70,6 +73,10 @@ func (d *draft) finish(args []string) (*fairfeedv1.SubscriptionSpec, error) {
 	if spec.GetParts() == 0 {
 		return nil, usagef("--parts must be at least 1")
 	}
+	if spec.Sink == "" && len(d.rules.Routes)+len(d.rules.Skip) > 0 {
+		return nil, errRulesWithoutSink
+	}
+	spec.Sink = d.rules.AddTo(spec.Sink)
 	spec.Prefixes, spec.Ranges, spec.StartTs = d.keys.GetPrefixes(), d.keys.GetRanges(), d.start.ts
 	switch {
 	case d.snapshot == rollingSnapshot && d.start.ts != 0:

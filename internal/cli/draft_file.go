@@ -42,6 +42,8 @@ var fileFields = map[string]struct {
 	"parts":           {flag: "parts"},
 	"priority":        {flag: "priority"},
 	"sink":            {flag: "sink"},
+	"routes":          {flag: "route", list: true, spaced: true},
+	"skip":            {flag: "skip", list: true, spaced: true},
 	"scan_rate":       {flag: "scan-rate"},
 }
 

@@ -69,7 +69,7 @@ func (p page) sink(sub *fairfeedv1.Subscription) {
 		return
 	}
 	p.row()
-	p.row("Sink:", sub.GetSpec().GetSink())
+	p.sinkURI(sub.GetSpec().GetSink())
 	for _, passed := range sub.GetPassedKeys() {
 		p.row("Passed:", notation.Key(passed.GetKey())+" at "+notation.Time(passed.GetTs()))
 	}

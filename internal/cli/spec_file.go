@@ -18,7 +18,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 	"github.com/fairfeed/fairfeed/internal/sink"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // specFile is a subscription as a file wants it.
@@ -111,6 +113,12 @@ func (f specFile) checkItem(item fileItem) (err error) {
 	case "sink":
 		_, err = sink.Parse(item.text)
 		return err
+	case "routes":
+		_, err = filter.ParseRoutes([]string{item.text})
+		return err
+	case "skip":
+		_, err = sinkkind.Rules{Skip: []string{item.text}}.Skips()
+		return err
 	default:
 		return nil
 	}
@@ -165,6 +173,7 @@ func fieldsOf(spec *fairfeedv1.SubscriptionSpec) []specField {
 			ranges = append(ranges, notation.Range(r.Proto()))
 		}
 	}
+	uri, rules := sinkkind.CutRules(spec.Sink)
 	return []specField{
 		{"name", []string{spec.Name}},
 		{"prefixes", prefixes},
@@ -184,7 +193,9 @@ func fieldsOf(spec *fairfeedv1.SubscriptionSpec) []specField {
 		{"parts", unless(spec.Parts <= 1, spec.Parts)},
 		{"priority", unless(spec.Priority == 0, spec.Priority)},
 		{"scan_rate", unless(spec.ScanRowsPerSecond == 0, spec.ScanRowsPerSecond)},
-		{"sink", unless(spec.Sink == "", spec.Sink)},
+		{"sink", unless(uri == "", uri)},
+		{"routes", rules.Routes},
+		{"skip", sinkkind.SkipsOf(spec.Sink).Words()},
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 const scanRateHelp = "most `ROWS` a second in the initial scan; 0 means no limit"
@@ -55,6 +56,8 @@ func newUpdateCommand() *cobra.Command {
 	var copyKind fairfeedv1.SubscriptionSpec_Copy
 	copyFlag(cmd.Flags(), &copyKind)
 	sink := cmd.Flags().String("sink", "", sinkHelp+"; '' removes the sink. Another destination than before gets the existing rows too")
+	var rules sinkkind.Rules
+	sinkRuleFlags(cmd.Flags(), &rules, "; they replace the present ones, and '' leaves none")
 	changesOnly := cmd.Flags().Bool("changes-only", false, "with --sink, send another destination only the changes from the position on")
 	snapshot := cmd.Flags().Bool("snapshot", false, "with --sink, send another destination every row as of the position, even if the subscription has had no snapshot")
 	return remote(cmd, func(in *invocation, args []string) error {
@@ -65,8 +68,13 @@ func newUpdateCommand() *cobra.Command {
 		if cmd.Flags().Changed("sink") {
 			request.Sink = sink
 		}
+		if request.GetSink() != "" || len(rules.Routes)+len(rules.Skip) > 0 {
+			if err := in.setSinkRules(request, rules); err != nil {
+				return err
+			}
+		}
 		if request.ScanRowsPerSecond == nil && request.Sink == nil && priority == nil && !cmd.Flags().Changed("copy") {
-			return usagef("nothing to change: give --copy, --priority, --scan-rate or --sink")
+			return usagef("nothing to change: give --copy, --priority, --scan-rate, --sink, --route or --skip")
 		}
 		return in.update(request)
 	})
@@ -89,7 +97,7 @@ func (in *invocation) update(request *fairfeedv1.UpdateSubscriptionRequest) erro
 			p.priority(sub.GetSpec())
 		}
 		if request.Sink != nil {
-			p.row("Sink:", cmp.Or(request.GetSink(), "none"))
+			p.sinkURI(cmp.Or(request.GetSink(), "none"))
 		}
 	})
 }

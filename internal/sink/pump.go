@@ -40,6 +40,7 @@ type pump struct {
 	// tables is nil unless the subscription follows some. reachedTS is then the stream's position.
 	tables    *tables
 	reachedTS uint64
+	rules     rules
 
 	// epoch is that of the rows being written. The writer's goroutines may read it.
 	epoch atomic.Uint64
@@ -153,7 +154,10 @@ func (p *pump) preface(batch *client.Batch) error {
 	if batch.Tables == nil && len(batch.Clear)+len(batch.TableChanges) == 0 {
 		return nil
 	}
-	var err error
+	err := p.rules.rewrite(batch)
+	if err != nil { // Other routes, or other tables, mend that from the acknowledged position on.
+		return cmp.Or(p.flush(), destination.Permanentf("%w", err))
+	}
 	passes := batch.Tables == nil && len(batch.Clear) == 0 && p.tables.passes(batch.TableChanges)
 	if !passes {
 		err = p.flush()
@@ -298,6 +302,9 @@ func (p *pump) write(changes iter.Seq[client.Change]) error {
 	p.dirty = true
 	return p.empty.complete(func(yield func(client.Change) bool) {
 		for c := range changes {
+			if p.rules.skips.Delete && c.Op == fairfeedv1.Change_DELETE {
+				continue
+			}
 			p.unflushed++
 			if !yield(c) {
 				return

@@ -41,6 +41,7 @@ type Target struct {
 	// deadLetters is nil unless the URI has a place for the rows that the destination refuses.
 	deadLetters   *files.DeadLetters
 	noEmptyValues bool
+	rules         rules
 }
 
 // accepts fails if the destination does not take source's kind of subscription.
@@ -50,6 +51,8 @@ func (t Target) accepts(source destination.Source) error {
 		return destination.Permanentf("the subscription follows tables, and with these parameters the sink takes only keys")
 	case !source.Tables && !traits.Keys:
 		return destination.Permanentf("this sink takes only tables; choose them with --table, or for raw keys give a postgres:// URI a table=NAME")
+	case !source.Tables && t.rules.any():
+		return destination.Permanentf("routes and skips are for tables, and the subscription follows keys")
 	case source.KeysOnly && !traits.PrimaryKeysOnly:
 		return destination.Permanentf("this sink keeps a copy of the rows, and the subscription has only their keys; send it to a webhook or Kafka, or create one without --keys-only")
 	case source.KeysOnly && !source.Tables && !traits.KeysOnly:
@@ -97,6 +100,9 @@ func parse(text string) (target Target, _ error) {
 		// This spares the store a read for each insert, where a sink cannot know by itself. It is off because
 		// a put over an empty value is then called an insert. See journal/bugs/empty-previous-value.md.
 		target.noEmptyValues = params.Choice("empty-values", "possible", "possible", "never") == "never"
+	}
+	if target.rules = parseRules(params); target.rules.skips.Any() && !target.Traits().Archives {
+		params.Failf("with these parameters the sink keeps no rows of tables, so it has nothing to skip")
 	}
 	if place := params.Text("dead-letter"); place != "" {
 		if target.deadLetters, err = parseDeadLetters(place); err != nil {

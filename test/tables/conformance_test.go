@@ -57,6 +57,8 @@ type trial struct {
 	*tripwire
 	// dir is the sinks' --sink-dir.
 	dir, chapter string
+	// kept is set if the copy is an archive. It has the last line of each row that the source has had.
+	kept map[string]string
 	// wrong has what the oracle has found.
 	wrong []string
 }
@@ -64,6 +66,7 @@ type trial struct {
 var chapters = map[string]func(*trial){
 	"ddls": (*trial).playDDLs, "reloads": (*trial).playReloads, "seeks": (*trial).playSeeks, "imports": (*trial).playImports,
 	"crashes": (*trial).playCrashes, "late": (*trial).playLateWriters, "refusals": (*trial).playRefusals, "restores": (*trial).playRestores,
+	"archives": (*trial).playArchives,
 }
 
 func TestEverySinkConforms(t *testing.T) {
@@ -135,7 +138,7 @@ func (r *trial) begin() {
 		CREATE TABLE b LIKE a; INSERT b SELECT id + 10, n + 100, price, note FROM a;
 		CREATE TABLE p (id INT PRIMARY KEY, n INT) PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (10), PARTITION p1 VALUES LESS THAN (999));
 		INSERT p SELECT id, n FROM a`)
-	r.ask("create", fmt.Sprintf("--table '%s.*' --renames=drop --parts %d --sink '%s'", r.database, cmp.Or(r.parts, 1), r.uri))
+	r.ask("create", fmt.Sprintf("--table '%s.*' --renames=drop --parts %d --sink '%s' %s", r.database, cmp.Or(r.parts, 1), r.uri, r.archiveFlags()))
 	r.t.Cleanup(func() {
 		_, _ = r.api.DeleteSubscription(context.Background(), &fairfeedv1.DeleteSubscriptionRequest{Name: r.database})
 	})
@@ -148,7 +151,7 @@ func (r *trial) now() uint64 { return max(r.landed(), must(r.store.GetTimestamp(
 // judge is the oracle.
 func (r *trial) judge(after string) {
 	r.t.Helper()
-	ts, want := r.now(), r.lines()
+	ts, want := r.now(), r.expected(r.lines())
 	for deadline := time.Now().Add(patience); r.watermark() < ts; time.Sleep(20 * time.Millisecond) {
 		if status := r.describe().Parts[0].Sink; status.GetState() == fairfeedv1.SinkStatus_STOPPED && r.chapter != "refusals" || time.Now().After(deadline) {
 			r.t.Fatalf("after %s no watermark comes: %v", after, status)

@@ -83,11 +83,15 @@ func (f tableFolder) replay(t *testing.T) *jsonCopy {
 	c := &jsonCopy{t: t, tables: map[int64]*jsonTable{}}
 	for _, m := range f.markers() {
 		before := maps.Clone(c.tables)
-		if c.clear(m.Notice); m.Schema.Whole {
+		c.isArchive = len(m.Archive) > 0
+		if c.clear(m.Notice); m.Schema.Whole && !c.isArchive {
 			clear(c.tables)
 		}
 		eachLine(f, m.Schema.Files, func(d definition) {
-			if delete(c.tables, d.ID); !d.Dropped {
+			if !c.isArchive {
+				delete(c.tables, d.ID)
+			}
+			if !d.Dropped {
 				table := new(fairfeedv1.Table)
 				must(0, protojson.Unmarshal(d.Source, table))
 				for _, former := range before {

@@ -37,6 +37,8 @@ type jsonCopy struct {
 	// byVersion has a clear spare the rows of its version and later ones. rowEpoch is that of the rows being applied.
 	byVersion bool
 	rowEpoch  uint64
+	// isArchive has it keep a table that has gone, and give its rows to the next of that name.
+	isArchive bool
 }
 
 type jsonTable struct {
@@ -66,6 +68,12 @@ func jsonCell(raw json.RawMessage) string {
 
 // redefine gives a table the rows of former, unless that is nil.
 func (c *jsonCopy) redefine(table *fairfeedv1.Table, former *jsonTable) *jsonTable {
+	for id, other := range c.tables {
+		if c.isArchive && other.Name == table.Name {
+			former = other
+			delete(c.tables, id)
+		}
+	}
 	kept := cmp.Or(former, &jsonTable{rows: map[string]storedRow{}, added: cells{}})
 	kept.Table, c.tables[table.Id] = table, kept
 	for _, column := range table.Columns {
@@ -84,7 +92,7 @@ func (c *jsonCopy) redefine(table *fairfeedv1.Table, former *jsonTable) *jsonTab
 
 func (c *jsonCopy) alter(schema encoding.Schema) {
 	before, changes := maps.Clone(c.tables), make([]fairfeedv1.TableChange, len(schema.Changes))
-	if schema.Tables != nil {
+	if schema.Tables != nil && !c.isArchive {
 		clear(c.tables)
 	}
 	for _, text := range schema.Tables {
@@ -231,6 +239,7 @@ func newTableHook(t *testing.T) *tableHook {
 }
 
 func (h *tableHook) take(request hookRequest) {
+	h.isArchive = h.isArchive || len(request.Archive) > 0
 	if request.Epoch > h.epoch {
 		h.epoch, h.schemaTS, h.newest = request.Epoch, 0, map[int]hookRequest{}
 	}

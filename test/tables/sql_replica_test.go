@@ -51,6 +51,7 @@ func TestReplicas(t *testing.T) {
 			}
 			play("a delete waits for no other row's lock", rig.deleteBesideALock)
 			play("a replica that is restored catches up", rig.restoreUnderTheSink)
+			play("an archive sets aside the rows that no longer fit", rig.keepAnArchive)
 			play("seeks and rescans", rig.seek)
 			play("a seek to the replica's own watermark skips nothing", rig.seekToTheWatermark)
 			play("a reload empties no table", rig.reloadUnderReaders)

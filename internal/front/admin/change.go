@@ -84,9 +84,12 @@ func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) err
 	return nil
 }
 
-// checkChange puts new parts to the tests of a create.
+// checkChange puts new tables and parts to the tests of a create.
 func (s *Service) checkChange(ctx context.Context, change catalog.Change) error {
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
+	if err == nil && change.OfRules() {
+		err = s.checkRoutes(ctx, sub.Options().Sink, change.RulesFor(sub).Tables)
+	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err
 	}

@@ -53,8 +53,12 @@ func (s *Service) previewUpdate(ctx context.Context, req *fairfeedv1.UpdateSubsc
 	}
 	spec := sub.Options()
 	spec.Sink = req.GetSink()
-	_, err = s.checkSink(ctx, spec, sub.ID)
-	return s.preview(ctx, sub, nil), err
+	out := s.preview(ctx, sub, nil)
+	if _, err = s.checkSink(ctx, spec, sub.ID); err == nil && spec.Sink != "" {
+		out.Effects = new(fairfeedv1.Effects)
+		out.Effects.Reloaded, err = s.reroutedAt(ctx, sub, spec.Sink)
+	}
+	return out, err
 }
 
 // scopeOf names a set of keys, by the tables that rules pick if there are any.
@@ -63,12 +67,16 @@ func (s *Service) scopeOf(ctx context.Context, set keys.Set, rules []string, ts 
 		return &fairfeedv1.Effects_Scope{Ranges: set[:min(len(set), maxListedNames)].Proto(), Count: uint64(len(set))}, nil
 	}
 	tables, err := s.cfg.Tables.Definitions(ctx, rules, ts)
+	return namesOf(slices.DeleteFunc(tables, func(table *fairfeedv1.Table) bool {
+		return !slices.ContainsFunc(row.Ranges(schema.PhysicalIDs(table)), set.Overlaps)
+	})), err
+}
+
+func namesOf(tables []*fairfeedv1.Table) *fairfeedv1.Effects_Scope {
 	var names []string
 	for _, table := range tables {
-		if slices.ContainsFunc(row.Ranges(schema.PhysicalIDs(table)), set.Overlaps) {
-			names = append(names, table.Database+"."+table.Name)
-		}
+		names = append(names, table.Database+"."+table.Name)
 	}
 	slices.Sort(names)
-	return &fairfeedv1.Effects_Scope{Tables: names[:min(len(names), maxListedNames)], Count: uint64(len(names))}, err
+	return &fairfeedv1.Effects_Scope{Tables: names[:min(len(names), maxListedNames)], Count: uint64(len(names))}
 }

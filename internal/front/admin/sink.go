@@ -54,6 +54,9 @@ func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSp
 	if spec.Sink == "" {
 		return new(peerv1.CheckSinkResponse), nil
 	}
+	if err := s.checkRoutes(ctx, spec.Sink, spec.Tables); err != nil {
+		return nil, err
+	}
 	return s.cfg.Sinks.Check(ctx, spec, id)
 }
 
@@ -130,7 +133,9 @@ func (s *Service) updateSink(ctx context.Context, req *fairfeedv1.UpdateSubscrip
 	case req.GetSink() != "":
 		err = s.replaceSink(ctx, sub, req)
 	case req.Sink != nil:
-		_, err = s.cfg.Catalog.SinkState.SetSink(ctx, sub, "")
+		if err = checkStaysArchive(sub, ""); err == nil {
+			_, err = s.cfg.Catalog.SinkState.SetSink(ctx, sub, "")
+		}
 	default:
 		err = s.restartSink(ctx, sub)
 	}
@@ -153,7 +158,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, re
 	spec, uri := sub.Options(), req.GetSink()
 	hadSink := spec.Sink != ""
 	spec.Sink = uri
-	found, err := s.cfg.Sinks.Check(ctx, spec, sub.ID)
+	found, err := s.checkSink(ctx, spec, sub.ID)
 	if err != nil {
 		return err
 	}
@@ -164,6 +169,9 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, re
 	present := found.Delivered && known != nil && found.Epoch >= sub.MovedAt() && !s.wentOnWithout(sub, found.Epoch)
 	if samePlace || present {
 		written = known
+	}
+	if err := checkStaysArchive(sub, uri); err != nil && (samePlace || found.Delivered || written != nil) {
+		return err
 	}
 	left := found.Epoch != 0 && found.Epoch < sub.MovedAt()
 	switch {

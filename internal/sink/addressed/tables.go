@@ -27,7 +27,7 @@ func (e Entry) common() Entry { return e }
 
 // Tables has a stream's present tables. T embeds a *Table, and E an Entry.
 type Tables[T interface{ described() *Table }, E interface{ common() Entry }] struct {
-	Source destination.Source
+	Part destination.Part
 	// Extend adds what the sink needs to a table, or says why it cannot be written.
 	Extend func(*Table) (T, error)
 
@@ -36,6 +36,8 @@ type Tables[T interface{ described() *Table }, E interface{ common() Entry }] st
 	TS   uint64
 	// strangers has, by name, the ids that other subscriptions have left, and that this one does not follow.
 	strangers map[Name][]int64
+	// lost has the ids whose rows the last step takes even from an archive.
+	lost map[int64]bool
 }
 
 // Step is a list of tables or a schema change, by physical ids.
@@ -56,12 +58,16 @@ func (t *Tables[T, E]) Take(s destination.Schema) (Step, error) {
 		changes = append(changes, &fairfeedv1.TableChange{After: listed})
 	}
 	addresses := map[int64]string{}
+	t.lost = map[int64]bool{}
 	for _, change := range changes {
 		for _, id := range schema.PhysicalIDs(change.Before) {
 			if former, known := t.ByID[id]; known {
 				addresses[id] = former.described().Address
 			}
 			delete(t.ByID, id)
+		}
+		for _, id := range schema.Emptied(change) {
+			t.lost[id] = !t.Part.Keeps(change)
 		}
 		if !change.Overwritten {
 			step.emptied = append(append(step.emptied, schema.Emptied(change)...), schema.Scanned(change)...)
@@ -131,6 +137,9 @@ func (t *Tables[T, E]) Vacated(step Step, entries map[int64]E) []int64 {
 	})
 }
 
+// Spares reports whether the copy is an archive that keeps the rows of an id that the last step vacates. Its entry goes all the same.
+func (t *Tables[T, E]) Spares(id int64) bool { return t.Part.Skips.Any() && !t.lost[id] }
+
 func (t *Tables[T, E]) has(id int64) bool {
 	_, found := t.ByID[id]
 	return found
@@ -140,7 +149,7 @@ func (t *Tables[T, E]) findUnlisted(entries map[int64]E) (ids []int64) {
 	for id, stored := range entries {
 		switch entry := stored.common(); {
 		case t.has(id):
-		case entry.Subscription == t.Source.Name:
+		case entry.Subscription == t.Part.Name:
 			ids = append(ids, id)
 		default:
 			t.strangers[entry.Name] = append(t.strangers[entry.Name], id)
@@ -163,7 +172,7 @@ func (t *Tables[T, E]) Refills(vacated []int64, entries map[int64]E) (ids []int6
 		case t.IsAhead(entry):
 		case t.has(id):
 			ids = append(ids, id)
-		case entry.SubscriptionID != t.Source.ID:
+		case entry.SubscriptionID != t.Part.ID:
 			inherited[entry.Name] = true
 		}
 	}
@@ -178,17 +187,17 @@ func (t *Tables[T, E]) Refills(vacated []int64, entries map[int64]E) (ids []int6
 
 // IsAhead reports whether the stream has yet to come to the schema change that made an entry. It repeats that, with its scan.
 func (t *Tables[T, E]) IsAhead(entry Entry) bool {
-	return entry.SubscriptionID == t.Source.ID && entry.TS > t.TS
+	return entry.SubscriptionID == t.Part.ID && entry.TS > t.TS
 }
 
 // Enter makes an entry that of a defined id, and this subscription's. It reports whether the entry must be stored.
 func (t *Tables[T, E]) Enter(id int64, entry *Entry) (changed bool) {
-	if entry.Address != "" && entry.SubscriptionID == t.Source.ID {
+	if entry.Address != "" && entry.SubscriptionID == t.Part.ID {
 		return false
 	}
 	table := t.ByID[id].described()
 	entry.Name, entry.Address, entry.TS = table.FullName(), table.Address, t.TS
-	entry.Subscription, entry.SubscriptionID = t.Source.Name, t.Source.ID
+	entry.Subscription, entry.SubscriptionID = t.Part.Name, t.Part.ID
 	return true
 }
 

@@ -49,6 +49,8 @@ type Traits struct {
 	OrderedWatermarks bool
 	// PreviousValues says that it has room for those of keys.
 	PreviousValues bool
+	// Archives says that its writers follow Part.Skips.
+	Archives bool
 	// KeysOnly and PrimaryKeysOnly say that it takes keys without their values, and tables without their other columns.
 	KeysOnly, PrimaryKeysOnly bool
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // Source is the subscription that a sink delivers.
@@ -47,6 +48,9 @@ type Part struct {
 	// Identity is that of the destination so far. It is zero until a writer has opened it.
 	Identity Identity
 	Pace     *Pace
+	// Skips has any if the copy is an archive. Its writer gets no skipped delete, but every clear and schema change.
+	// It must delete no row for a clear or a list, nor for a schema change that it Keeps.
+	Skips sinkkind.Skips
 }
 
 // Catalog is what a writer may ask about its subscription.

@@ -40,17 +40,15 @@ type Schema struct {
 	Lead bool
 }
 
-// Voided returns the part's share of s.Voided.
-func (p Part) Voided(s Schema) (keys.Share, error) {
-	scope, err := p.Scope()
-	return scope.Territory.Intersect(s.Voided()), err
-}
-
-// Voided returns the keys whose rows a schema change empties or replaces, for readers that go by versions.
-func (s Schema) Voided() keys.Set {
+// Voided returns the keys whose rows a schema change empties or replaces, for readers that go by versions, and the part's share of them.
+func (p Part) Voided(s Schema) (all keys.Set, own keys.Share, _ error) {
 	var ids []int64
 	for _, c := range s.Changes {
-		ids = append(append(ids, schema.Emptied(c)...), schema.Scanned(c)...)
+		if !p.Keeps(c) {
+			ids = append(append(ids, schema.Emptied(c)...), schema.Scanned(c)...)
+		}
 	}
-	return row.Ranges(ids)
+	all = row.Ranges(ids)
+	scope, err := p.Scope()
+	return all, scope.Territory.Intersect(all), err
 }

@@ -17,6 +17,8 @@ type Notice struct {
 	Generation   uint64 `json:"generation"`
 	// Session is higher for each later owner of the part.
 	Session uint64 `json:"session"`
+	// Archive lists what the sink skips, if anything. Its readers then drop no rows but those that it names.
+	Archive []string `json:"archive,omitempty"`
 	// Epoch is the first half of the version of every row and clear that the notice comes with.
 	Epoch     uint64 `json:"epoch,omitempty,string"`
 	Watermark uint64 `json:"watermark,omitempty,string"`
@@ -65,7 +67,10 @@ type Range struct {
 
 // NewNotice returns one that only says whom it is from.
 func NewNotice(part destination.Part) Notice {
-	return Notice{Subscription: part.Name, Part: part.Number, Parts: part.Count, Generation: part.Generation, Session: part.Session}
+	return Notice{
+		Subscription: part.Name, Part: part.Number, Parts: part.Count, Generation: part.Generation, Session: part.Session,
+		Archive: part.Skips.Words(),
+	}
 }
 
 // Ranges lists the ranges of a clear.

@@ -88,7 +88,9 @@ func parsePlace(uri *url.URL, params *destination.Params) (connector, error) {
 }
 
 func (f *files) Traits() destination.Traits {
-	return destination.Traits{FlushInterval: f.flushInterval, Keys: true, Tables: f.encoding == encoding.Options{}, PreviousValues: true}
+	return destination.Traits{
+		FlushInterval: f.flushInterval, Keys: true, Tables: f.encoding == encoding.Options{}, PreviousValues: true, Archives: true,
+	}
 }
 
 // Check tries each thing that a writer does. It leaves only the files that a new place gets with its name.

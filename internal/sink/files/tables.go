@@ -100,7 +100,7 @@ func (t *tableWriter) Define(s destination.Schema) error {
 		}
 	}
 	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes})
-	voided, err := t.part.Voided(s)
+	_, voided, err := t.part.Voided(s)
 	if err != nil || len(voided.Bounds()) == 0 {
 		return err
 	}
@@ -112,7 +112,7 @@ func (t *tableWriter) Define(s destination.Schema) error {
 }
 
 func (t *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {
-	if err := t.collect(); err != nil {
+	if err := t.collect(); err != nil || t.part.Skips.Any() {
 		return err
 	}
 	return t.Clear(cleared, beforeTS)

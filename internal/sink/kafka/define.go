@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
@@ -31,7 +33,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		} else if err := w.checkNoneLost(); err != nil {
 			return err
 		}
-		announced := s.Changes
+		announced := w.withoutKept(s.Changes)
 		s.Changes = w.deletingRehashed(s.Changes)
 		step, err := w.tables.Take(s)
 		defined := step.Defined
@@ -118,6 +120,21 @@ func (w *tableWriter) addDDLs(changes []*fairfeedv1.TableChange) error {
 	return w.commit()
 }
 
+// withoutKept returns changes whose DDLs take away none of the rows that an archive keeps.
+func (w *tableWriter) withoutKept(changes []*fairfeedv1.TableChange) (told []*fairfeedv1.TableChange) {
+	for _, c := range changes {
+		if w.part.Keeps(c) {
+			if c.After == nil {
+				continue
+			}
+			c = proto.CloneOf(c)
+			c.OldRows = true
+		}
+		told = append(told, c)
+	}
+	return told
+}
+
 // matchList makes the topics match the tables with which a stream begins, whatever has happened since the register was written.
 func (w *tableWriter) matchList(step addressed.Step) error {
 	if err := w.migrate(); err != nil {
@@ -180,7 +197,7 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 		return w.commit()
 	}
 	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: row.Ranges(ids)}, BeforeTS: w.tables.TS + 1})
-	if err := w.purge(ids, b, w.findRekeyed(ids, defined)); err != nil {
+	if err := w.purge(slices.DeleteFunc(slices.Clone(ids), w.tables.Spares), b, w.findRekeyed(ids, defined)); err != nil {
 		return err
 	}
 	for _, id := range ids {
@@ -188,7 +205,7 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 		if w.isIntact(w.topics[entry.Topic]) {
 			w.register.vacated[entry.Topic] = w.tables.TS
 		}
-		if (b.Met[id] || w.eventsOnly) && !w.register.spreads[entry.Name].Used {
+		if (b.Met[id] || w.eventsOnly || w.tables.Spares(id)) && !w.register.spreads[entry.Name].Used {
 			w.putSpread(entry.Name, w.usedSpread(entry))
 		}
 		w.removeTable(id)
@@ -215,6 +232,9 @@ func (w *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64
 			}
 		}
 		ids := slices.DeleteFunc(w.tables.Within(bounds), func(id int64) bool { return w.register.tables[id].Topic == "" })
+		if w.part.Skips.Any() {
+			return w.clearLeftOut(ids, cleared, beforeTS)
+		}
 		if err := w.purge(ids, w.findBookmark(clearing{Cleared: cleared, BeforeTS: beforeTS}), nil); err != nil {
 			return err
 		}

@@ -142,7 +142,7 @@ func (k *kafka) Traits() destination.Traits {
 	return destination.Traits{
 		FlushInterval: k.flushInterval, Keys: k.takesKeys, Tables: k.protocol != nil,
 		SharedTables: true, Transactions: true, PreviousValues: true, PreviousRows: true, OrderedWatermarks: k.watermarks,
-		KeysOnly: !k.encoding.Debezium, PrimaryKeysOnly: true,
+		KeysOnly: !k.encoding.Debezium, PrimaryKeysOnly: true, Archives: true,
 	}
 }
 

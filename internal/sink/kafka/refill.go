@@ -43,7 +43,7 @@ func (w *tableWriter) rebuildEventTopics(listed []int64) error {
 func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64) error {
 	topics = slices.DeleteFunc(topics, func(topic *description) bool {
 		entry := w.register.topics[topic.name]
-		return w.eventsOnly || entry.EventsBy == 0 || entry.Shape != w.protocol.Shape()
+		return w.eventsOnly || w.part.Skips.Any() || entry.EventsBy == 0 || entry.Shape != w.protocol.Shape()
 	})
 	if err := w.lookFor(topics); err != nil || len(topics) == 0 {
 		return err

@@ -67,7 +67,7 @@ type table struct {
 
 func newTableWriter(of *writer) *tableWriter {
 	w := &tableWriter{writer: of, java: javaPartitioner(of.topic), postponed: sorter.NewSpool(postponedBytes, of.part.Disk)}
-	w.tables.Source, w.tables.Extend = w.part.Source, w.newTable
+	w.tables.Part, w.tables.Extend = w.part, w.newTable
 	return w
 }
 

@@ -83,8 +83,10 @@ func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(tableEntry) bo
 	}
 	groups := map[group][]int64{}
 	for _, id := range ids {
-		g := group{w.entries[id].Place, isLate(w.entries[id])}
-		groups[g], w.unsavedIDs[id] = append(groups[g], id), true
+		if g := (group{w.entries[id].Place, isLate(w.entries[id])}); !w.tables.Spares(id) {
+			groups[g] = append(groups[g], id)
+		}
+		w.unsavedIDs[id] = true
 		delete(w.entries, id)
 		delete(w.leftOut, id)
 	}
@@ -173,7 +175,7 @@ func (w *Writer) tablesOf(ids []int64) map[*table]bool {
 // sweepAllOf sweeps the places of some present ids, whoever wrote their rows. It leaves out the tables that have keys beyond a set.
 func (w *Writer) sweepAllOf(ids []int64, within keys.Set) {
 	for t := range w.tablesOf(ids) {
-		if len(t.keys().Subtract(within)) == 0 {
+		if len(t.keys().Subtract(within)) == 0 && !w.part.Skips.Any() {
 			w.addSweep(t.place, everything, w.tables.TS, true)
 		}
 	}
@@ -193,7 +195,9 @@ func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) err
 		}
 	}
 	for t := range w.tablesOf(ids) {
-		w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !scope.NewlyWithholds)
+		if !w.part.Skips.Any() {
+			w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !scope.NewlyWithholds)
+		}
 	}
 	return w.saveAndSweep()
 }

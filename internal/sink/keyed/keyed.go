@@ -29,6 +29,7 @@ func New(server Server, params *destination.Params) destination.Destination {
 func (k *keyed) Traits() destination.Traits {
 	return destination.Traits{
 		FlushInterval: k.flushInterval, Tables: true, OwnParts: k.lanes, Versions: true, PreviousRows: true, PrimaryKeysOnly: k.IsCache(),
+		Archives: !k.IsCache(),
 	}
 }
 

@@ -59,7 +59,7 @@ func (k *keyed) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	w := &Writer{keyed: k, part: part, store: store, unsavedIDs: map[int64]bool{}, unsavedPlaces: map[string]bool{}, leftOut: map[int64]bool{}}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
-	w.tables.Source, w.tables.Extend = part.Source, w.newTable
+	w.tables.Part, w.tables.Extend = part, w.newTable
 	part.Pace.Start(firstBatchBytes, laneBytes)
 	workers := make([]lanes.Send, k.lanes)
 	for i := range workers {

@@ -19,6 +19,8 @@ type alteration struct {
 	empty bool
 	// reshaped says that the present rows may not fit next, and unmarks that it would not find their marks.
 	reshaped, unmarks bool
+	// setsAside says that an archive keeps the rows, though the table is to be empty.
+	setsAside bool
 }
 
 // plan changes nothing. It fails if the rows that stay cannot be given the new definition.
@@ -28,6 +30,10 @@ func (w *writer) plan(old *Table, source *fairfeedv1.Table) (a alteration, err e
 	unwidened := w.unwidened(source, old, a.next)
 	a.reshaped, a.unmarks = reshaped(old, unwidened), old.Key != "" && w.conn.Digest(old) != w.conn.Digest(unwidened)
 	a.empty = len(a.lost) == len(old.PhysicalIDs) || w.reloads(source) && a.reshaped
+	if w.keeps(old, source) {
+		a.setsAside = a.empty && !fitsArchive(old, a)
+		a.lost, a.empty = nil, a.setsAside
+	}
 	if !a.empty && needsRows(old, a.next) {
 		var filled bool
 		if filled, err = hasRows(w.conn, old.Name); filled {
@@ -55,6 +61,13 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 	a, err := w.plan(old, source)
 	if err != nil || reflect.DeepEqual(old, a.next) {
 		return err
+	}
+	if a.setsAside {
+		if done, err := w.setAside(source.Id); err != nil {
+			return err
+		} else if done {
+			return w.acquire(source)
+		}
 	}
 	if !a.empty {
 		if err := cmp.Or(w.doubtUnspelled(old, a.next, source), w.doubtUnscaled(old, a.next, source)); err != nil {
@@ -172,7 +185,7 @@ func (w *writer) withAddedValues(old, next *Table, source *fairfeedv1.Table, emp
 	if empty {
 		return &filled, nil
 	}
-	for _, from := range append(slices.Clip(source.Columns), ownColumn(source, partitionColumnID, old.PhysicalIDs[0])) {
+	for _, from := range append(slices.Clip(source.Columns), ownColumn(source, partitionColumnID, slices.Concat(old.PhysicalIDs, next.PhysicalIDs)[0])) {
 		i := slices.IndexFunc(filled.Columns, func(c Column) bool { return c.ID == from.Id && c.Generated == "" })
 		if i < 0 || old.has(from.Id) {
 			continue

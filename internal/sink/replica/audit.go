@@ -82,6 +82,8 @@ func (w *writer) whyUnaudited() string {
 	switch p := &w.progress; {
 	case !w.pace.on:
 		return "it is off, by audit=false in the URI"
+	case w.turn.Skips.Any():
+		return "it is off, since an archive has rows that the store has not"
 	case w.skipped:
 		return "it waits for a seek with a snapshot, since rows were skipped on purpose"
 	case w.mu.leftOut.Unlisted:

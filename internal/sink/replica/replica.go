@@ -48,7 +48,7 @@ func New(server Server, params *destination.Params) destination.Destination {
 }
 
 func (r *replica) Traits() destination.Traits {
-	return destination.Traits{FlushInterval: r.flushInterval, Tables: true, Transactions: true, OwnParts: r.parts}
+	return destination.Traits{FlushInterval: r.flushInterval, Tables: true, Transactions: true, OwnParts: r.parts, Archives: true}
 }
 
 // Check creates the sink's own tables, which shows that it may.

@@ -3,6 +3,7 @@ package webhook
 import (
 	"encoding/json"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
@@ -14,21 +15,39 @@ func (w *writer) Define(schema destination.Schema) error {
 		return err
 	}
 	w.decoder = schema.Decoder
-	voided, err := w.part.Voided(schema)
+	all, voided, err := w.part.Voided(schema)
 	if err != nil {
 		return err
 	}
 	// The schema takes every part's rows away, so a clear must first tell the receiver that its copy is no longer whole.
 	if schema.Lead && len(voided.Bounds()) == 0 {
-		voided = keys.Share{Ranges: schema.Voided()}
+		voided = keys.Share{Ranges: all}
 	}
 	if err := w.Clear(voided, schema.TS); err != nil || !schema.Lead {
 		return err
 	}
+	if schema.Changes = w.spareKept(schema.Changes); schema.Listed == nil && len(schema.Changes) == 0 {
+		return nil
+	}
 	return w.announceSchema(schema)
 }
 
+// spareKept returns changes that tell an archive's receiver to take away none of the rows that it keeps.
+func (w *writer) spareKept(changes []*fairfeedv1.TableChange) (told []*fairfeedv1.TableChange) {
+	for _, c := range changes {
+		if !w.part.Keeps(c) {
+			told = append(told, c)
+		} else if c.After != nil {
+			told = append(told, &fairfeedv1.TableChange{Before: c.Before, After: c.After, Snapshot: c.Snapshot})
+		}
+	}
+	return told
+}
+
 func (w *writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {
+	if w.part.Skips.Any() {
+		return nil
+	}
 	return w.Clear(cleared, beforeTS)
 }
 

@@ -67,6 +67,7 @@ func (w *webhook) Traits() destination.Traits {
 	return destination.Traits{
 		FlushInterval: w.flushInterval, Keys: true, PreviousValues: true, KeysOnly: !w.encoding.Debezium, PrimaryKeysOnly: true, Versions: true,
 		Tables: w.encoding == encoding.Options{}, SharedTables: true, Transactions: w.transactions, KeyTransactions: w.transactions,
+		Archives: true,
 	}
 }
 

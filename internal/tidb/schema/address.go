@@ -10,6 +10,12 @@ import (
 // KeyColumns returns the places, among a table's columns, of those that tell its rows apart: the primary key's,
 // or else those of the first unique index whose columns are all stored and NOT NULL. It is nil if there is neither.
 func KeyColumns(table *fairfeedv1.Table) []int {
+	_, places := KeyIndex(table)
+	return places
+}
+
+// KeyIndex also returns the index that has the KeyColumns.
+func KeyIndex(table *fairfeedv1.Table) (*fairfeedv1.Index, []int) {
 	for _, index := range table.Indexes {
 		var places []int
 		for _, part := range index.Parts {
@@ -18,10 +24,10 @@ func KeyColumns(table *fairfeedv1.Table) []int {
 			}))
 		}
 		if !slices.Contains(places, -1) {
-			return places
+			return index, places
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // Address is what a reader who knows no ids finds a table's rows by: its name, and the names and types of its KeyColumns.

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+)
+
+func routesOf(uri string) filter.Routes {
+	_, rules := sinkkind.CutRules(uri)
+	routes, _ := filter.ParseRoutes(rules.Routes) // The sink's check refuses wrong ones.
+	return routes
+}
+
+// checkRoutes refuses routes that give two of the present tables one name. The sink itself stops at a later collision.
+func (s *Service) checkRoutes(ctx context.Context, uri string, tableRules []string) error {
+	routed := filter.Routed{Routes: routesOf(uri)}
+	if len(routed.Routes) == 0 || len(tableRules) == 0 {
+		return nil
+	}
+	tables, err := s.presentTables(ctx, tableRules)
+	for _, table := range tables {
+		if err := routed.Add(table.Database, table.Name); err != nil {
+			return status.Error(codes.InvalidArgument, err.Error())
+		}
+	}
+	return err
+}
+
+// checkStaysArchive refuses a URI for sub's present destination that would pass off the rows it has kept as the store's.
+func checkStaysArchive(sub *catalog.Subscription, uri string) error {
+	next := sinkkind.SkipsOf(uri).Words()
+	lost := slices.DeleteFunc(sinkkind.SkipsOf(sub.Options().Sink).Words(), func(word string) bool { return slices.Contains(next, word) })
+	if len(lost) == 0 {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "the sink's destination is an archive, and must go on skipping %s; "+
+		"move the sink to an empty destination, or delete the subscription", strings.Join(lost, ", "))
+}
+
+// reroutedAt names the tables that a sink which goes by names would get again at uri.
+func (s *Service) reroutedAt(ctx context.Context, sub *catalog.Subscription, uri string) (*fairfeedv1.Effects_Scope, error) {
+	former, next := routesOf(sub.Options().Sink), routesOf(uri)
+	if len(former)+len(next) == 0 || !sub.SinkKind().ByAddress {
+		return nil, nil
+	}
+	tables, err := s.presentTables(ctx, sub.Tables)
+	return namesOf(slices.DeleteFunc(tables, func(table *fairfeedv1.Table) bool {
+		database, name := former.Of(table.Database, table.Name)
+		nextDatabase, nextName := next.Of(table.Database, table.Name)
+		return database == nextDatabase && name == nextName
+	})), err
+}
+
+func (s *Service) presentTables(ctx context.Context, rules []string) ([]*fairfeedv1.Table, error) {
+	now, err := s.cfg.Catalog.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.cfg.Tables.Definitions(ctx, rules, now)
+}
