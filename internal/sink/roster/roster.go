@@ -164,8 +164,11 @@ func (r *Roster) Leave() {
 }
 
 // Read asks etcd for the runners.
-func (r *Roster) Read(ctx context.Context) ([]Runner, error) {
-	stored, err := r.list.Read(ctx)
+func (r *Roster) Read(ctx context.Context) ([]Runner, error) { return Read(ctx, r.list.Etcd) }
+
+// Read is Roster.Read for a process that has none yet.
+func Read(ctx context.Context, etcd *clientv3.Client) ([]Runner, error) {
+	stored, err := membership.List{Etcd: etcd, Prefix: prefix, Timeout: lifetime}.Read(ctx)
 	return viewOf(stored).Runners, err
 }
 

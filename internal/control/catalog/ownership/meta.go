@@ -184,7 +184,7 @@ func (o *Owner) checkUpgraded(ctx context.Context) error {
 	case err != nil:
 		return fail.Unavailable("cannot tell whether every puller is upgraded: %v", err)
 	case len(older) > 0:
-		return fail.Unavailable("this waits for the upgrade of the pullers %s", strings.Join(older, ", "))
+		return fail.Unavailable("this waits for the upgrade of %s", strings.Join(older, ", "))
 	}
 	return nil
 }
