@@ -32,7 +32,7 @@ The sinks' tests found two more. A folder with no mount passes the check of `cre
 That check also creates tables, topics and a folder's name, which would get in the way of a restore. So a runner's own check only connects.
 And ranks were at first for good, with no margin between starved and well. On a crowded machine a process that had been starved for one window never got its parts back.
 
-An independent test found [a wrong folder](bugs/first-run-binds-an-unmounted-folder.md), since mended, and [three gaps](bugs/unfit-process-still-gets-parts.md).
+An independent test found [a wrong folder](bugs/first-run-binds-an-unmounted-folder.md), and [three gaps](bugs/unfit-process-still-gets-parts.md), all since mended.
 
 ## Measured
 

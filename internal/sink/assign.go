@@ -54,7 +54,6 @@ func assign(sinks []Sink, runners []roster.Runner) map[task]string {
 }
 
 // place prefers the fittest runner, then one with the fewest of the sink's parts, and then goes by rendezvous hashing.
-// Sinks choose in the order of their arrival, so one that is created or imported moves nothing and crowds nobody out.
 func place(sinks []Sink, runners []roster.Runner) map[task]placement {
 	// A runner of the last release goes by hashing alone, and would leave a part to one that has declined it.
 	byFitness := !slices.ContainsFunc(runners, func(r roster.Runner) bool { return !r.Judges })
@@ -66,9 +65,10 @@ func place(sinks []Sink, runners []roster.Runner) map[task]placement {
 	}
 	placed, load := map[task]placement{}, make([]int, len(runners))
 	var waiting []task
-	for _, sink := range slices.SortedFunc(slices.Values(sinks), byArrival) {
+	sinks, parts := inTurn(sinks, runners, byFitness)
+	for _, sink := range sinks {
 		siblings := make([]int, len(runners))
-		for part := range sink.Parts {
+		for part := range parts[sink.ID] {
 			t := task{sink, part}
 			best, bestScore := -1, []uint64(nil)
 			for i, runner := range runners {
@@ -79,9 +79,6 @@ func place(sinks []Sink, runners []roster.Runner) map[task]placement {
 				if load[i] < runner.Capacity && (best < 0 || slices.Compare(score, bestScore) < 0) {
 					best, bestScore = i, score
 				}
-			}
-			if best < 0 {
-				break
 			}
 			load[best]++
 			siblings[best]++
@@ -102,6 +99,27 @@ func place(sinks []Sink, runners []roster.Runner) map[task]placement {
 		}
 	}
 	return placed
+}
+
+// inTurn returns the sinks in the order in which they choose runners, and by id how many of their parts have room.
+// Room goes by arrival, so a sink that is created or imported crowds nobody out. Those that fewer runners can run choose first.
+func inTurn(sinks []Sink, runners []roster.Runner, byFitness bool) (_ []Sink, parts map[uint64]int) {
+	room, parts, unfit := 0, map[uint64]int{}, map[uint64]int{}
+	for _, runner := range runners {
+		room += runner.Capacity
+	}
+	sinks = slices.SortedFunc(slices.Values(sinks), byArrival)
+	for _, sink := range sinks {
+		parts[sink.ID] = min(sink.Parts, room)
+		room -= parts[sink.ID]
+		for _, runner := range runners {
+			if byFitness && runner.FitnessFor(sink.setting()).Unfit {
+				unfit[sink.ID] = (unfit[sink.ID] + 1) % len(runners) // If all are unfit, none is worse.
+			}
+		}
+	}
+	slices.SortStableFunc(sinks, func(a, b Sink) int { return cmp.Compare(unfit[b.ID], unfit[a.ID]) })
+	return sinks, parts
 }
 
 // handicap puts the unfit last. If all are unfit, the destination is at fault, and the part stays.

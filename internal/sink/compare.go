@@ -20,6 +20,8 @@ const (
 	progressInterval = time.Second
 	// runnerSilence is how long a runner may go without a word before it is given up.
 	runnerSilence = 10 * time.Second
+	// codeUnfit is that of a runner which cannot reach the destination, as for want of a secret. Another may.
+	codeUnfit = codes.PermissionDenied
 )
 
 // Compare asks the runners in turn, until one gives an outcome. Those that start meanwhile count too.
@@ -47,6 +49,8 @@ func (h *Host) Compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 		switch outcome, err := compareAt(ctx, peerv1.NewSinksClient(h.Peer(address)), request, progress); status.Code(err) {
 		case codes.ResourceExhausted:
 			failure = err
+		case codeUnfit:
+			failure = status.Error(codes.FailedPrecondition, status.Convert(err).Message())
 		case codes.Unavailable: // With that code, the caller would blame the puller that it has asked.
 			failure = status.Errorf(codes.Aborted, "the process at %s could not finish the comparison: %s; verify it again", address, status.Convert(err).Message())
 		default:
@@ -101,7 +105,7 @@ func (c checker) CompareCopy(request *peerv1.CompareCopyRequest, stream peerv1.S
 			if err == nil {
 				return stream.Send(outcome)
 			}
-			if status.Code(err) == codes.NotFound || errors.Is(err, errNoRoomToCompare) {
+			if code := status.Code(err); code == codes.NotFound || code == codeUnfit || errors.Is(err, errNoRoomToCompare) {
 				return err
 			}
 			return status.Error(codes.FailedPrecondition, describe(err))
@@ -123,6 +127,9 @@ func (h *Host) compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 		return nil, errors.New("the copy is an archive, which has rows that the store has not, so it cannot be compared; a seek with a snapshot sends every row again, and deletes none")
 	case subject.Reader.Epoch != request.Epoch:
 		return nil, verify.ErrChanged
+	}
+	if err := h.checkHere(ctx, sink); err != nil {
+		return nil, status.Error(codeUnfit, describe(err))
 	}
 	var outcome *fairfeedv1.Verification
 	err = h.withComparison(ctx, h.comparisons.begin, func(ctx context.Context, config verify.Config) (err error) {

@@ -24,7 +24,8 @@ var errStarved = errors.New("this process is short of CPU")
 // fitness finds how well this process can run each sink, which assign goes by. It belongs to Host.Run.
 //
 //   - Before it takes a part from a living runner, it checks the destination, and that it has the CPU.
-//   - While a part of its own keeps failing, it checks the destination too. A failed check makes it unfit.
+//   - While a part of its own keeps failing, or fails before it has delivered here, it checks the destination too.
+//     A failed check makes it unfit.
 //   - While it is starved, it ranks itself behind every other runner. Once its parts have left it always looks
 //     well, so it keeps that rank for a while, which grows each time.
 //
@@ -41,6 +42,7 @@ type fitness struct {
 type trial struct {
 	roster.Fitness
 	failingSince time.Time
+	delivered    bool
 	// starvedAt is when it last ran the sink starved, and penalty how long its rank outlasts that.
 	starvedAt time.Time
 	penalty   time.Duration
@@ -54,15 +56,16 @@ type trial struct {
 func (f *fitness) review(sinks []Sink, runners []roster.Runner, states map[task]fairfeedv1.SinkStatus_State, cpu cpuUse) (all []roster.Fitness) {
 	placed, trials := place(sinks, runners), map[Sink]*trial{}
 	for _, sink := range sinks {
-		var runs, fails, awaited bool
+		var runs, delivers, fails, awaited bool
 		for part := range sink.Parts {
 			state, running := states[task{sink, part}]
 			at := placed[task{sink, part}]
 			runs, awaited = runs || running, awaited || at.preferred == f.self && at.incumbent != "" && at.incumbent != f.self
+			delivers = delivers || state == fairfeedv1.SinkStatus_DELIVERING
 			fails = fails || state == fairfeedv1.SinkStatus_RETRYING || state == fairfeedv1.SinkStatus_STOPPED
 		}
 		t := cmp.Or(f.trials[sink], &trial{Fitness: roster.Fitness{Sink: sink.setting()}})
-		trials[sink] = t
+		trials[sink], t.delivered = t, t.delivered || delivers
 		if !fails {
 			t.failingSince = time.Now()
 		}
@@ -71,7 +74,7 @@ func (f *fitness) review(sinks []Sink, runners []roster.Runner, states map[task]
 		}
 		rival := strongestClaim(sink, runners, f.self)
 		t.rank(runs, cpu, rival)
-		suspect := len(runners) > 1 && time.Since(t.failingSince) >= suspectAfter
+		suspect := len(runners) > 1 && fails && (!t.delivered || time.Since(t.failingSince) >= suspectAfter)
 		checked := (awaited || suspect || t.Unfit) && t.checked(func() <-chan error { return f.check(sink) })
 		problem, hasCPU := t.failure, !cpu.starved() && cpu.spareCores() >= cpuMargin*rival.StarvedCores
 		if (awaited || t.Unfit) && !runs && !hasCPU {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -184,11 +184,23 @@ func TestAPartLeavesAnUnfitProcessWhenAllAreFull(t *testing.T) {
 	newer := task{sinks[1], 0}
 	unfit := &runners[slices.IndexFunc(runners, func(r roster.Runner) bool { return r.Address == assign(sinks, runners)[newer] })]
 	unfit.Fitness = []roster.Fitness{{Sink: newer.setting(), Unfit: true}}
-	var wrong error
-	if assign(sinks, runners)[newer] == unfit.Address {
-		wrong = errors.New("the part stays where it cannot run")
+	if owners := assign(sinks, runners); owners[newer] == unfit.Address || owners[task{sinks[0], 0}] != unfit.Address {
+		t.Errorf("the newer sink cannot run at %s, and the parts are at %v", unfit.Address, slices.Collect(maps.Values(owners)))
 	}
-	testtool.KnownIssue(t, "unfit-process-still-gets-parts", wrong)
+}
+
+// A resume, a seek and an import void what was known of a sink.
+func TestAPartThatStartsAgainLeavesAnUnfitProcessAtOnce(t *testing.T) {
+	playFleets(t, func(t *testing.T, f *fleet) {
+		f.processes[0].lacksSecret = true
+		f.pass(time.Minute)
+		for i := range f.sinks {
+			f.sinks[i].Version++
+		}
+		if f.pass(5 * reviewInterval); len(f.processes[0].Parts) > 0 {
+			t.Fatalf("it still has %d parts", len(f.processes[0].Parts))
+		}
+	})
 }
 
 func TestEveryPartRunsBesideAProcessOfTheLastRelease(t *testing.T) {

@@ -8,6 +8,9 @@
 | All runners are full | A part lagged 78 s and rising, though it could have changed places with one that needs no secret | Older sinks choose first, and never give way |
 | `verify` | It failed for a missing secret | The comparison picks its runner without regard to fitness |
 
-**Open.** Left to try: keep fitness for as long as the URI is the same, place the parts with the fewest fit runners first, and compare where the part runs.
+**Fix.** A part that fails before it has delivered has its destination checked at once, and so leaves in about a second. Room still goes by arrival, but sinks that fewer runners can run choose first.
+A runner checks the destination before it compares, and if that fails the next runner is asked. Checking only after a failure was not enough: with no mount, the comparison waits for a watermark.
 
-**Test.** `sink.TestAPartLeavesAnUnfitProcessWhenAllAreFull` is expected to fail. The other two have none.
+Checking before every start would spare even that second. But each failover would wait for a check, and a destination that hangs would hide its error for 8 s a runner.
+
+**Tests.** `sink.TestAPartThatStartsAgainLeavesAnUnfitProcessAtOnce`, `sink.TestAPartLeavesAnUnfitProcessWhenAllAreFull` and `sinks.TestVerifyPassesOverProcessesThatCannotReadTheCopy`.

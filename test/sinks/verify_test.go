@@ -18,6 +18,22 @@ import (
 
 const patiently = "--timeout=5m"
 
+func TestVerifyPassesOverProcessesThatCannotReadTheCopy(t *testing.T) {
+	t.Parallel()
+	r := startQuietRig(t)
+	r.addHost("--sinks=only")
+	r.put("unmounted/1", "a")
+	r.create("unmounted", directory{r.fileDir}.uri("unmounted", "flush-interval=200ms"))
+	r.awaitDelivery("unmounted")
+	r.fileDir = t.TempDir()
+	for range 3 {
+		r.addHost("--sinks=only")
+	}
+	for range 4 { // Each asks the processes in a random order.
+		r.run("subscription", "verify", "unmounted", patiently)
+	}
+}
+
 // A seek past some changes leaves a copy wrong in every way.
 func TestVerifyFindsAndMendsWhatASeekHasSkipped(t *testing.T) {
 	t.Parallel()
