@@ -36,6 +36,7 @@ func (p *Puller) measureHealth() health.Health {
 	if suspect := p.headroom.Suspect(); suspect != "" {
 		own.Cause += ", and " + suspect
 	}
+	own.Congested = p.sockets.Congested()
 	return own
 }
 

@@ -59,11 +59,11 @@ func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func
 
 // shedCause returns why a late stream would be fresher at another puller, or "".
 func (p *Puller) shedCause(relay *leg.Relay) string {
-	switch self := p.config.Advertise; {
+	switch self, host := p.config.Advertise, relay.WaitsForPathTo(); {
 	case p.health.Slow(self):
 		return p.health.Of(self).Cause
-	case !relay.WaitsForPath() || slices.ContainsFunc(p.headroom.Report().Resources, fullLink): // That is for the layout to mend.
-	case slices.ContainsFunc(p.otherMembers(), func(other string) bool { return !p.health.Of(other).Late() }):
+	case host == "" || slices.ContainsFunc(p.headroom.Report().Resources, fullLink): // That is for the layout to mend.
+	case p.health.HasBetterPath(host):
 		return "its path to the consumer is slow"
 	}
 	return ""

@@ -24,7 +24,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
 - [When the feed itself does not fit, every subscription lags](full-feed-delays-every-priority.md)
-- [A plain consumer is sent away when its own link is what is full](sent-away-from-its-own-full-link.md) (partly fixed)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
@@ -48,7 +47,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
-- [An old process that runs only sinks exits in an upgrade](old-sink-process-exits-in-upgrade.md)
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 
 ### Consumers, takeovers and gateways
@@ -58,7 +56,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
-- [A process that cannot run a sink still gets its parts at times](unfit-process-still-gets-parts.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -139,6 +136,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Lag goes on rising after a short outage of placement](placement-outage-lag.md)
 - [Pages behind a window of registrations pass the scan cap](catch-ups-of-wide-rows.md)
 - [A graceful restart of the storage nodes takes lag past 5 s](store-upgrade.md)
+- [A plain consumer is sent away when its own link is what is full](sent-away-from-its-own-full-link.md)
 
 ### The cluster
 
@@ -155,6 +153,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A Latin-1 byte in a sink's URI kills the puller](uri-kills-the-puller.md)
 - [A sink lost its pullers when all got new addresses](sink-process-loses-replaced-pullers.md)
 - [A panic in one request or stream ends the whole puller](a-panic-ends-the-puller.md)
+- [A process that cannot run a sink still gets its parts at times](unfit-process-still-gets-parts.md)
 
 ### Streams that hold up others
 
@@ -408,6 +407,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [An import missed the lost shard of a table that was newer than its export](import-misses-loss-of-newer-table.md)
 - [A loss of the definitions' shard failed no subscription](lost-definitions-fail-nothing.md)
 - [A seek lost the clear of a pending repair among withheld rows](seek-loses-clear-of-repair.md)
+- [An old process that runs only sinks exits in an upgrade](old-sink-process-exits-in-upgrade.md)
 
 ### Consumers, takeovers and gateways
 

@@ -16,8 +16,10 @@ Each move repeats rows on a new connection, which costs 2 to 3 s. In the worst r
 | Wait until newcomers on that host have given way for 3 s. Dropped | 4.7 and 5.1 s | **5.3 s,** from 3.3 |
 | **Longer for a stream that opens late** | 4.2, **6.4 and 6.7 s** | 3.3 s |
 
-**Open.** One puller cannot tell the two cases apart in time, since its newcomers' bytes drain slowly in both. The other pullers can: only a shared link holds up their connections to that host too. They could say so in their answers to `GiveWay`.
+**Fix.** One puller cannot tell the two cases apart in time, since its newcomers' bytes drain slowly in both. The other pullers can: only a shared link holds up their connections to that host too.
+Heartbeats now name such hosts, and a stream stays unless most of the other pullers are fresh and have not waited for its host.
 
-**Test.** `puller.TestAStreamThatOpensLateIsGivenLongerBeforeItIsSentAwayAgain`.
+On seeds 52 to 56, on five cores, nobody was sent away. The lag p99 was 2.9, 2.9, 3.1, 3.7 and 3.9 s, with 1 to 15% of the cores withheld.
+What is left is the newcomer's first second, in which it fills the link's queues before anyone is late.
 
-**Scenario.** `scenarios/paths/consumer-link.yaml`. No small test can show this, since it depends on how TCP shares a link.
+**Tests.** `health.TestAStreamLeavesASlowPathOnlyIfTheOtherPullersAreFreeOfIt` and `puller.TestAStreamThatOpensLateIsGivenLongerBeforeItIsSentAwayAgain`.

@@ -91,7 +91,7 @@ func (b *Board) ask(ctx context.Context, address string, p *peer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	*p = peer{said: Health{
-		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(),
+		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(), Congested: answer.GetCongested(),
 		Gone: err != nil && status.Code(err) != codes.Unimplemented, // A puller of the last release has answered, and counts as fresh.
 	}}
 }
@@ -99,7 +99,7 @@ func (b *Board) ask(ctx context.Context, address string, p *peer) {
 // Answer is this process's answer to a heartbeat.
 func (b *Board) Answer() *peerv1.HeartbeatResponse {
 	own := b.Of(b.config.Self)
-	return &peerv1.HeartbeatResponse{DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause}
+	return &peerv1.HeartbeatResponse{DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause, Congested: own.Congested}
 }
 
 // Of returns the health of this process or a peer. One that is not listed is gone.
@@ -141,4 +141,20 @@ func (b *Board) Slow(address string) bool {
 	return judged.Late() && slices.ContainsFunc(append(slices.Collect(maps.Keys(b.peers)), b.config.Self), func(other string) bool {
 		return judged.SlowBeside(b.ofLocked(other))
 	})
+}
+
+// HasBetterPath reports whether a stream that waits for the network to host might be fresher at another puller.
+// It would not if half of the others wait for that host too, since the link that is full is then the host's own.
+func (b *Board) HasBetterPath(host string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	free, congested := 0, 0
+	for address := range b.peers {
+		if other := b.ofLocked(address); slices.Contains(other.Congested, host) {
+			congested++
+		} else if !other.Late() {
+			free++
+		}
+	}
+	return free > congested
 }

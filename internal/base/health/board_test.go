@@ -17,9 +17,10 @@ import (
 // machine answers heartbeats, unless it is frozen or has a code to fail with.
 type machine struct {
 	grpc.ClientConnInterface
-	delay  time.Duration
-	frozen bool
-	code   codes.Code
+	delay     time.Duration
+	frozen    bool
+	congested []string
+	code      codes.Code
 }
 
 func (m machine) Invoke(ctx context.Context, _ string, _, reply any, _ ...grpc.CallOption) error {
@@ -28,6 +29,7 @@ func (m machine) Invoke(ctx context.Context, _ string, _, reply any, _ ...grpc.C
 		return ctx.Err()
 	}
 	reply.(*peerv1.HeartbeatResponse).DelayMs = uint64(m.delay.Milliseconds())
+	reply.(*peerv1.HeartbeatResponse).Congested = m.congested
 	return status.Error(m.code, "")
 }
 
@@ -86,5 +88,23 @@ func TestAnHeirWithNoRoomTakesASliceOnlyFromAnOwnerThatIsGone(t *testing.T) {
 	var fresh Health
 	if late := (Health{Delay: time.Minute}); fresh.Declines(late, false) || !fresh.Declines(late, true) || fresh.Declines(Health{Gone: true}, true) {
 		t.Error("it has not gone by its room and the owner's heartbeats")
+	}
+}
+
+func TestAStreamLeavesASlowPathOnlyIfTheOtherPullersAreFreeOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		peer   machine
+		leaves bool
+	}{
+		"the other waits for another host": {machine{congested: []string{"10.0.0.2"}}, true},
+		"it waits for the same":            {machine{congested: []string{"10.0.0.1"}}, false},
+		"it is late":                       {machine{delay: time.Minute}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			board := run(t, func() time.Duration { return 0 }, c.peer)
+			if time.Sleep(time.Second); board.HasBetterPath("10.0.0.1") != c.leaves {
+				t.Errorf("%s, and leaving is %v", name, !c.leaves)
+			}
+		})
 	}
 }

@@ -19,6 +19,8 @@ type Health struct {
 	Delay time.Duration
 	// Cause says in a few words what is slow about it, while it is late.
 	Cause string
+	// Congested lists the hosts to which its changes have just had to wait for the network.
+	Congested []string
 	// Gone says that it refuses heartbeats, or has long left them unanswered.
 	Gone bool
 }

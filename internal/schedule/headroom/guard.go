@@ -116,6 +116,14 @@ func (g *Guard) Relay(send func() error) error {
 	return send()
 }
 
+// ShortTo returns the consumer's host if the stream is waiting for the network, and otherwise "".
+func (g *Guard) ShortTo() string {
+	if g.Short("") == "" {
+		return ""
+	}
+	return g.socket.remote.IP.String()
+}
+
 // Short describes the path from the puller self, if the stream is waiting for the network. Otherwise it returns "".
 func (g *Guard) Short(self string) string {
 	if g.socket == nil {

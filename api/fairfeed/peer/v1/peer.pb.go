@@ -116,8 +116,10 @@ func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How much later than usual live changes pass through it, and what is slow about it if they are late.
-	DelayMs       uint64 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
-	Cause         string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	DelayMs uint64 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	Cause   string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The IP addresses to which its changes have just had to wait for the network.
+	Congested     []string `protobuf:"bytes,3,rep,name=congested,proto3" json:"congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *HeartbeatResponse) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *HeartbeatResponse) GetCongested() []string {
+	if x != nil {
+		return x.Congested
+	}
+	return nil
 }
 
 type GiveWayRequest struct {
@@ -1117,10 +1126,11 @@ var File_fairfeed_peer_v1_peer_proto protoreflect.FileDescriptor
 const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x1bfairfeed/peer/v1/peer.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x12\n" +
-	"\x10HeartbeatRequest\"D\n" +
+	"\x10HeartbeatRequest\"b\n" +
 	"\x11HeartbeatResponse\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\"8\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1c\n" +
+	"\tcongested\x18\x03 \x03(\tR\tcongested\"8\n" +
 	"\x0eGiveWayRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\x11\n" +
