@@ -38,7 +38,7 @@ type wire struct {
 }
 
 // sender packs the messages for stream.
-func (w *wire) sender(stream grpc.ServerStream, sub *catalog.Subscription, sending *sync.WaitGroup) sender {
+func (w *wire) sender(stream grpc.ServerStream, sub *catalog.Subscription, bytesAreCheap func() bool, sending *sync.WaitGroup) sender {
 	options := packing.Options{OmitReplaced: NeededPrevious(sub) == change.DeletedRows}
 	if w.zone != nil {
 		options.Compressor = &packing.Compressor{HasTime: w.zone.HasSpareCPU}
@@ -55,6 +55,7 @@ func (w *wire) sender(stream grpc.ServerStream, sub *catalog.Subscription, sendi
 			defer func() { message.Changes, message.Copies = changes, nil }()
 			return stream.SendMsg(message)
 		}
+		options.Verbatim = w.zone == nil && bytesAreCheap()
 		frames, err := packing.Frames(message, options)
 		if err != nil {
 			return err

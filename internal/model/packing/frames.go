@@ -23,7 +23,7 @@ const (
 	frameBytes = budget.SmallBytes - 5 // With gRPC's header, it fills two of HTTP/2's.
 	tagChanges = 11<<3 | byte(protowire.BytesType)
 
-	// continued is on all but the last frame. A verbatim one has part of a change that fits no frame.
+	// continued is on all but the last frame. A verbatim one has changes as they are, or part of one that fits no frame.
 	continued, verbatim = 1, 2
 	// compressed says that zstd has been applied to all after the two sizes.
 	compressed = 4
@@ -33,6 +33,8 @@ const (
 type Options struct {
 	// OmitReplaced leaves a put only the fact that it has a previous value.
 	OmitReplaced bool
+	// Verbatim leaves them as they are, whatever else is asked. That takes a sixth of the time at both ends, and a fifth more bytes.
+	Verbatim bool
 	// Compressor may be nil.
 	Compressor *Compressor
 }
@@ -45,7 +47,10 @@ func Frames(message *pullerv1.ReadResponse, options Options) (frames []any, err 
 	defer func() { message.Changes = encoded }()
 	w := framer{width: protowire.SizeVarint(uint64(2*len(encoded) + maxHeaderBytes)), restBytes: proto.Size(message), compressor: options.Compressor}
 	for rest := encoded; len(rest) > 0; {
-		w.begin(len(rest))
+		if w.begin(len(rest)); options.Verbatim {
+			w.addVerbatim(rest, 0)
+			break
+		}
 		var size int
 		if w.frame, rest, size = appendChanges(w.frame, rest, omitReplaced, frameBytes); size > 0 {
 			w.describe(0, size, len(rest))

@@ -25,9 +25,14 @@ const now = 1_800_000_000_000 << 18
 // link holds frames as they cross a connection.
 type link [][]byte
 
-func pack(t testing.TB, message *pullerv1.ReadResponse, omitReplaced bool) (sent link) {
+func pack(t testing.TB, message *pullerv1.ReadResponse, omitReplaced bool) link {
 	t.Helper()
-	frames, err := Frames(message, Options{OmitReplaced: omitReplaced})
+	return packAs(t, message, Options{OmitReplaced: omitReplaced})
+}
+
+func packAs(t testing.TB, message *pullerv1.ReadResponse, options Options) (sent link) {
+	t.Helper()
+	frames, err := Frames(message, options)
 	for _, frame := range frames {
 		var encoded []byte
 		if buffer, ok := frame.(mem.Buffer); !ok {
@@ -90,8 +95,10 @@ func TestAnyMessageArrivesAsItWasSent(t *testing.T) {
 		sent := &pullerv1.ReadResponse{Changes: awkwardChanges(random), ResolvedTs: oneOf[uint64](random, 0, now), Rows: uint32(random.IntN(2))}
 		sent.WaitingFor = strings.Repeat("x", oneOf(random, 0, 0, random.IntN(50_000)))
 		want := proto.CloneOf(sent)
-		if got, err := receive(pack(t, sent, false)); err != nil || !proto.Equal(got, want) || !proto.Equal(sent, want) {
-			t.Fatalf("seed %d: the message differs, with error %v", seed, err)
+		for _, options := range []Options{{}, {Verbatim: true}} {
+			if got, err := receive(packAs(t, sent, options)); err != nil || !proto.Equal(got, want) || !proto.Equal(sent, want) {
+				t.Fatalf("seed %d: with %+v the message differs, with error %v", seed, options, err)
+			}
 		}
 	}
 }

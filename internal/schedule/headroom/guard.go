@@ -107,6 +107,11 @@ func (g *Guard) set(now standing) {
 	g.standing = now
 }
 
+// BytesAreCheap reports whether it is better to send more than to work on sending less.
+func (g *Guard) BytesAreCheap() bool {
+	return g.socket != nil && (g.socket.remote.IP.IsLoopback() || g.sockets.shortOfTime.Load())
+}
+
 // Relay makes a gateway's send.
 func (g *Guard) Relay(send func() error) error {
 	if g.socket != nil {
