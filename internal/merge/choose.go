@@ -62,14 +62,15 @@ func (a answer) reach() uint64 {
 
 // proven reports whether that puller is fit to have back the legs that left it for the other.
 func (a answer) proven(other answer) bool {
-	return a.GetAbreast() && (a.Covers || other.lacks()) && a.hearsAsMuch(other) && a.handicap == 0 && !a.Slow && (!a.Late || other.GetLate())
+	return a.GetAbreast() && (a.Covers || other.starts()) && a.hearsAsMuch(other) && a.handicap == 0 && !a.Slow && (!a.Late || other.GetLate())
 }
 
 // ready reports whether a move to that puller would cost little.
 func (a answer) ready() bool { return a.GetAbreast() && (a.GetCovers() || a.GetNearlyCovers()) }
 
-// lacks reports whether that puller is known to need the store for the leg.
-func (a answer) lacks() bool { return a.ProbeResponse != nil && !a.Covers }
+// starts reports whether that puller has yet to catch up with the piece, and repairs whether it has, but needs the store for it.
+func (a answer) starts() bool  { return a.ProbeResponse != nil && !a.Abreast }
+func (a answer) repairs() bool { return a.GetAbreast() && !a.Covers }
 
 // frees reports whether that puller hears the node for which the leg waits at the other, and waits for none itself.
 func (a answer) frees(other answer) bool {
@@ -103,7 +104,7 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 		case other.Full && here.ProbeResponse != nil:
 		case here.GetFull() && at.unserved:
 			return i, false
-		case other.outruns:
+		case other.outruns && (other.Covers || !here.repairs() || here.Slow): // A move begins a read of the store again.
 			return i, false
 		case i < current && other.proven(here) && (!at.scanning || !at.movedForRoom):
 			return i, false
@@ -133,8 +134,8 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 func insists(owner, here answer, at place, insisted bool) bool {
 	switch {
 	case owner.ProbeResponse == nil:
-		return insisted || owner.refused || at.silent > deadAfter
-	case owner.Full, owner.HeldBy != 0, !owner.Abreast && owner.ResolvedTs == 0:
+		return insisted && at.away || owner.refused || at.silent > deadAfter
+	case owner.Full, owner.HeldBy != 0, owner.starts() && owner.ResolvedTs == 0, at.away && owner.repairs() && !owner.ready():
 		return true
 	default:
 		return here.ProbeResponse != nil && !owner.hearsAsMuch(here) || at.away && owner.handicap > 0 && owner.reach() < at.progress.TS

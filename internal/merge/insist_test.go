@@ -27,6 +27,7 @@ func TestAPieceInsistsOnlyIfTheOwnerCannotServeIt(t *testing.T) {
 		"it refuses":                 {answer{refused: true}, place{}, true},
 		"it is only behind":          {says(&pullerv1.ProbeResponse{ResolvedTs: 1}), away(0), false},
 		"it is starting":             {says(new(pullerv1.ProbeResponse)), away(0), true},
+		"its log lacks what is owed": {says(&pullerv1.ProbeResponse{Abreast: true, ResolvedTs: 1}), away(time.Minute), true},
 		"it is full":                 {says(&pullerv1.ProbeResponse{Abreast: true, Full: true}), away(0), true},
 		"it is cut off":              {says(&pullerv1.ProbeResponse{Abreast: true, Unheard: 1}), away(0), true},
 		"its path was slower":        {left, away(time.Second), true},
@@ -35,5 +36,8 @@ func TestAPieceInsistsOnlyIfTheOwnerCannotServeIt(t *testing.T) {
 		if got := insists(c.owner, ready, c.at, false); got != c.want {
 			t.Errorf("%s: insists is %t", name, got)
 		}
+	}
+	if insists(answer{}, answer{}, place{silent: 2 * time.Second}, true) {
+		t.Error("a piece insists on leaving a quiet owner, only because that was starting")
 	}
 }

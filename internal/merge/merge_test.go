@@ -277,7 +277,10 @@ func TestPick(t *testing.T) {
 		"unless the heir sends it back":             {owner: slow, heir: refused, current: 1},
 		"nor to one that is still cut off":          {owner: cutOff, heir: ready, current: 1, want: 1},
 		"nor from a log to the store":               {owner: lacking, heir: ready, current: 1, want: 1},
-		"unless it reads the store anyway":          {owner: lacking, heir: lacking, current: 1},
+		"nor to begin a read of the store again":    {owner: lacking, heir: lacking, current: 1, want: 1},
+		"unless the heir has yet to register":       {owner: lacking, heir: idle, current: 1},
+		"a rival does not end such a read either":   {owner: lacking, heir: answer{ProbeResponse: lacking.ProbeResponse, outruns: true}, at: stalled},
+		"unless its log has what is read":           {owner: lacking, heir: answer{ProbeResponse: ready.ProbeResponse, outruns: true}, at: stalled, want: 1},
 	} {
 		if got, mustLast := pick([]answer{c.owner, c.heir}, c.current, c.at); got != c.want || mustLast != c.mustLast {
 			t.Errorf("%s: it picked %d, and that must last: %t", name, got, mustLast)

@@ -51,7 +51,7 @@ func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1
 // declines returns why the legs in span should stay with their slice's owner, or nil.
 func (p *Puller) declines(span keys.Range, insists bool) error {
 	own, subscribed := p.health.Of(p.config.Advertise), p.subscribed.Load()
-	noRoom := p.headroom.LinkOverCapacity() && subscribed != nil && len(p.feed.Unfollowed(subscribed.Clip(span))) > 0
+	noRoom := (p.headroom.LinkOverCapacity() || p.feed.Late() && !insists) && subscribed != nil && len(p.feed.Unfollowed(subscribed.Clip(span))) > 0
 	if !noRoom && (insists || !own.Late()) {
 		return nil
 	}

@@ -51,7 +51,7 @@ type rows struct {
 	// follow it, so that sorting and searching seldom touch data.
 	prefix        string
 	abbreviations []uint64
-	// commitTSs is empty unless they are far apart, as when some came in a catch-up. Most readers then have the oldest already.
+	// commitTSs is empty unless they are from the disk, or far apart, as when some came in a catch-up. Most readers then have the oldest already.
 	commitTSs []uint64
 	// borrowers counts those who read it without the log's mutex. Its memory is not reused until they are done.
 	borrowers *atomic.Int32
@@ -99,7 +99,7 @@ func (r rows) pick(set keys.Set, ts uint64, emit func(run []byte)) {
 	for i := 0; i < r.count() && len(set) > 0; {
 		from := r.search(i, set[0].Start)
 		i, set = r.search(from, set[0].End), set[1:]
-		for row := from; row < min(i, len(r.commitTSs)); row++ {
+		for row := from; ts > 0 && row < min(i, len(r.commitTSs)); row++ {
 			if r.commitTSs[row] > ts {
 				continue
 			}
@@ -120,10 +120,11 @@ func (r rows) pick(set keys.Set, ts uint64, emit func(run []byte)) {
 
 // index fills in the other fields for data.
 func (r *rows) index() {
-	r.starts, r.abbreviations = append(r.starts[:0], 0), r.abbreviations[:0]
-	for at, n := 0, len(change.First(r.data)); n > 0; n = len(change.First(r.data[at:])) {
+	r.starts, r.abbreviations, r.commitTSs = append(r.starts[:0], 0), r.abbreviations[:0], r.commitTSs[:0]
+	var c change.Change
+	for at, n := 0, change.Next(r.data, &c); n > 0; n = change.Next(r.data[at:], &c) {
 		at += n
-		r.starts = append(r.starts, uint32(at))
+		r.starts, r.commitTSs = append(r.starts, uint32(at)), append(r.commitTSs, c.CommitTS)
 	}
 	r.prefix = string(sharedPrefix(r.key(0), r.key(max(r.count()-1, 0))))
 	for i := range r.count() {

@@ -210,7 +210,7 @@ func (c *Cursor) Read() (batch Batch, err error) {
 		} else {
 			*c.Pace = scratch.Pace{} // it has left the disk behind
 		}
-		if len(b.rows.commitTSs) > 0 {
+		if len(b.rows.commitTSs) > 0 || len(b.chunks) > 0 {
 			b.lowTS = max(b.lowTS, c.Above+1) // in the cursor's own copy
 		}
 		c.highTS, batch.Covers = b.highTS, batch.Covers+b.covers

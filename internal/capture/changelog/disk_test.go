@@ -45,6 +45,21 @@ func (f *fixture) turnsTaken() int64 { return f.turns.Used().Memory / maxTurnByt
 
 func oneKey(i int) keys.Set { return keys.Set{{Start: key(i), End: keys.Next(key(i))}} }
 
+func TestWhatAReaderHasIsLeftOutOfTheDiskToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSpilledFixture(t)
+		cursor, _ := f.cursorAt(everything, 0)
+		cursor.Above = 300
+		for range 3 {
+			batch, err := cursor.Read()
+			had := slices.ContainsFunc(slices.Collect(change.All(batch.Changes)), func(c change.Change) bool { return c.CommitTS <= cursor.Above })
+			if err != nil || had || len(batch.Changes) == 0 || batch.LowTS <= cursor.Above {
+				t.Fatalf("it read %d bytes from %d, and %v; some were not wanted: %t", len(batch.Changes), batch.LowTS, err, had)
+			}
+		}
+	})
+}
+
 func TestDiskIsReadOnlyInATurnAndMemoryWithout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSpilledFixture(t)

@@ -167,7 +167,7 @@ func (k *Keeper) Step(r Reading) {
 		k.giveUp(machine, nil)
 	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
 		k.giveUp(capacity.Memory, k.trimmed(room))
-	case r.Recovering || r.Queued || late:
+	case r.Recovering || r.Queued || r.Owed || late:
 	case k.now >= max(k.restsUntil, k.nextLook) && (k.now-k.recoveredAt >= sampledAfter || k.limit() > ampleLink*r.LiveBytes):
 		k.takeUp(room)
 	case k.reordered && len(k.held) > 0:

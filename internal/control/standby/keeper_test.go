@@ -157,6 +157,8 @@ func TestCopiesAreAdmittedByFreeProcessorsOnceThePullerIsFresh(t *testing.T) {
 		m.Consider(Survey{Pieces: Pieces(spans, Ranks([]*catalog.Subscription{subscription(low, 0, 10)}, load), load), Load: load, Own: load.Total()})
 		m.trouble = func(r *Reading) { r.Delay, r.Cores = time.Second, firstCores }
 		m.expectAfter(time.Minute, 0)
+		m.trouble = func(r *Reading) { r.Owed, r.Cores = true, firstCores }
+		m.expectAfter(time.Minute, 0)
 		m.trouble = func(r *Reading) { r.Cores = firstCores * (1 + float64(m.size.Shards/sliceShards)/20) }
 		m.expectAfter(time.Minute, want)
 		if lacks, _ := m.Lacks(); (lacks == capacity.CPU) != (want < 10) {

@@ -56,13 +56,13 @@ func (l *leg) reader() refill.Reader {
 func (l *leg) recallDebt() debt {
 	last, from := l.service.config.Refills.Debt(l.reader()), l.progress().TS
 	d := debt{Debt: last, state: streamNew}
-	if from >= last.UpTo {
+	if d.Logged = false; from >= last.UpTo {
 		d.UpTo, d.From = 0, 0
 	}
 	switch {
 	case l.request.Remembers:
 		d.state = streamMoved
-	case from < last.UpTo:
+	case from < last.UpTo && !last.Logged: // One reconnection shows no habit, and the store costs far more than the log.
 		d.cameBack, d.storeUpTo, d.From = true, last.UpTo, 0
 		var promising bool
 		if d.Reach, promising = nextReach(last, from); !promising {
@@ -114,6 +114,6 @@ func (l *leg) leaveDebt(d debt) {
 // a feed's catch-up is logged shard by shard, and no watermark passes any of it until all is there.
 func (t *tail) noteStride(watermark uint64) {
 	if t.anyAttached() && t.progress().TS == t.request.Leg.ProgressTs {
-		t.debt.UpTo = max(t.debt.UpTo, watermark)
+		t.debt.UpTo, t.debt.Logged = max(t.debt.UpTo, watermark), t.debt.Logged || t.debt.UpTo == 0
 	}
 }

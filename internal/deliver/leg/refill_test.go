@@ -235,3 +235,24 @@ func TestAStreamThatGotNowhereIsServedFromTheLogAgain(t *testing.T) {
 		})
 	})
 }
+
+// A feed's start leaves such a stretch in the log, and a consumer may well reconnect once meanwhile.
+func TestOnlyASecondStreamThatEndsWithoutAWatermarkSendsItsConsumerToTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Session: 1}, ProgressTs: now()}}
+		l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, nil)
+		l.watch = service.config.Feed.(feedOf)
+		for earlier, toStore := range []bool{false, false, true} {
+			stream := newTail(t.Context(), l, nil)
+			if stream.debt.cameBack != toStore {
+				t.Errorf("after %d streams, it is read from the store: %t", earlier, !toStore)
+			}
+			if err := stream.cursor.Add(subscribed, now()); err != nil {
+				t.Fatal(err)
+			}
+			stream.noteStride(tso.Add(now(), time.Minute))
+			stream.close()
+		}
+	})
+}

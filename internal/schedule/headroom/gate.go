@@ -154,6 +154,13 @@ func (g *Gate) Used() queue.Cost {
 	return g.budget.Used()
 }
 
+// holdsHistory reports whether an established stream's old changes wait here.
+func (g *Gate) holdsHistory() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.budget.Len(queue.History) > 0
+}
+
 func (g *Gate) granted() (requests, newcomersBytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

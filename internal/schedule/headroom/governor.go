@@ -19,6 +19,9 @@ import (
 const (
 	// processorTarget is the mean wait for a processor that live work can bear. It is short, since a change passes several goroutines.
 	processorTarget = 5 * time.Millisecond
+	// While an established stream is behind, live work bears owedTarget, and bulk work may fill owedShare of the processors.
+	// That stream has the same promise as the others, and catches up only by what they leave.
+	owedTarget, owedShare = 25 * time.Millisecond, 0.98
 	// Bulk work gets at least so many bytes a second of a link, and of each processor.
 	linkFloor, processorFloor = 64 << 10, 4 << 20
 	// For the processors a read and a send count as at least so many bytes. Each costs them that much, however few rows it has.
@@ -73,6 +76,8 @@ type Governor struct {
 	told time.Time
 	// readsBegan and lastRead bound the latest run of reads.
 	readsBegan, lastRead time.Time
+	// owedSteps is for how many more steps an established stream counts as waiting at a gate.
+	owedSteps int
 }
 
 // resource is a controller with the figures that a status shows.
@@ -134,7 +139,7 @@ func (g *Governor) step(runnable time.Duration) {
 	now.reads, now.newcomersRead = g.Reads.granted()
 	now.sends, now.newcomersSent = g.Sends.granted()
 	in, out, sending := g.config.Sockets.sense(now.at)
-	receiving := g.senseNodes(now.at)
+	receiving, owed := g.senseNodes(now.at), g.Reads.holdsHistory() || g.Sends.holdsHistory()
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -162,17 +167,25 @@ func (g *Governor) step(runnable time.Duration) {
 		return g.linkQueue(trip)
 	}
 	inQueue, outQueue := queueOf(&g.inbound, &g.outbound), queueOf(&g.outbound, &g.inbound)
+	if g.owedSteps = max(g.owedSteps-1, 0); owed {
+		g.owedSteps = window
+	}
+	usable := safeShare
+	if g.processors.target = processorTarget; g.owedSteps > 0 {
+		g.processors.target, usable = owedTarget, owedShare
+	}
 	// Live work's share of the processors is unknown in bytes, so all of theirs is taken for bulk work's.
 	g.processors.step(runnable, 0, max(read, sent, float64(max(leastReadBytes*(now.reads-g.last.reads), leastSendBytes*(now.sends-g.last.sends)))/seconds))
 	g.inbound.step(inQueue, float64(in)/seconds-read, read)
 	g.outbound.step(outQueue, float64(out)/seconds-sent, sent)
+	g.config.Sockets.weighBytes(g.processors.scarce() && !g.outbound.scarce())
 	g.Crowding.step(g.processors.controller, g.outbound.controller)
 	g.newcomers.step(now.at.Sub(g.alarmed) < alarmFor, float64(max(now.newcomersRead-g.last.newcomersRead, now.newcomersSent-g.last.newcomersSent))/seconds)
 	g.inbound.note(g.inbound.total(), receiving.backlog)
 	g.outbound.note(g.outbound.total(), sending.backlog)
 	g.processors.note((now.processorTime-g.last.processorTime).Seconds()/seconds, false)
 	if g.processors.limit > 0 {
-		g.processors.idle = safeShare - g.processors.latest/g.processors.limit
+		g.processors.idle = usable - g.processors.latest/g.processors.limit
 	}
 	g.last = now
 	g.limitLocked(g.Reads, &g.inbound, leastReadBytes, minReadQuantum)

@@ -1,9 +1,12 @@
 package headroom
 
 import (
+	"net"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 func TestAPathThatHasClearedIsNotSaidToBeNeeded(t *testing.T) {
@@ -44,4 +47,38 @@ func TestBothDirectionsAreBlamedOnlyIfTheyCarryAboutAsMuch(t *testing.T) {
 			t.Errorf("sending %.0f bytes a second, the queues have stood for %d and %d steps", sent, g.inbound.queuedSteps, g.outbound.queuedSteps)
 		}
 	}
+}
+
+func TestLiveWorkBearsALongerQueueOnlyForAnEstablishedStream(t *testing.T) {
+	for class, givesWay := range map[queue.Class]bool{queue.Page: true, queue.History: false} {
+		g := New(Config{Sockets: new(Sockets), Feeds: func(func(uint64, time.Duration, uint64)) {}, LinkQueue: func(time.Duration) {}})
+		for range 2 {
+			defer g.Sends.Ask(Request{Lane: queue.Lane{Class: class}, Cost: queue.Cost{Bytes: 1 << 50}}).Withdraw()
+		}
+		for range standingSteps {
+			g.step(2 * processorTarget)
+		}
+		if p := g.Pressure(); p.Queued != givesWay || p.Owed == givesWay {
+			t.Errorf("with %s at the gate, the pressure is %+v", class, p)
+		}
+	}
+}
+
+func TestBytesAreCheapOnlyWhileTheProcessorsAloneAreShort(t *testing.T) {
+	g := New(Config{Sockets: new(Sockets), Feeds: func(func(uint64, time.Duration, uint64)) {}, LinkQueue: func(time.Duration) {}})
+	guard := Guard{sockets: g.config.Sockets, socket: &socket{remote: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}}}
+	expect := func(cheap bool, wait time.Duration, when string) {
+		for range standingSteps {
+			g.step(wait)
+		}
+		if guard.BytesAreCheap() != cheap {
+			t.Errorf("%s, bytes are cheap: %t", when, !cheap)
+		}
+	}
+	expect(false, 0, "with room")
+	expect(true, time.Second, "with full processors")
+	g.outbound.stepsSinceFull = 0
+	expect(false, time.Second, "with a full link too")
+	g.outbound.stepsSinceFull, g.config.Sockets.slowAt = scarceFor, time.Now()
+	expect(false, time.Second, "with a short path too")
 }

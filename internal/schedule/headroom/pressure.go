@@ -20,6 +20,8 @@ const (
 type Pressure struct {
 	// Queued says that live work queues for the inbound link or the processors, and Late that some node's changes are late.
 	Queued, Late bool
+	// Owed says that an established stream is behind, and waits for room.
+	Owed bool
 	// These say that work which passes no gate does not fit.
 	LinkFull, PathFull, ProcessorsFull bool
 	// These say for what reads wait at their gate.
@@ -73,6 +75,7 @@ func (g *Governor) Pressure() Pressure {
 	link, newcomers := &g.inbound, g.newcomers.rate()
 	p := Pressure{
 		Queued: max(link.queuedSteps, g.processors.queuedSteps) >= standingSteps, Late: g.feeds.late, ReadsBegan: time.Since(g.readsBegan) < justBegun,
+		Owed:             g.owedSteps > 0,
 		LinkFull:         link.overloadedSteps >= standingSteps && g.feeds.late,
 		ProcessorsFull:   g.processors.overloaded(),
 		BulkWaitsForLink: readsWait && link.scarce() && link.rate <= min(g.processors.rate, newcomers),
