@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -37,6 +38,7 @@ func (p *Puller) measureHealth() health.Health {
 		own.Cause += ", and " + suspect
 	}
 	own.Congested = p.sockets.Congested()
+	own.Saturated = p.headroom.Pressure().Owed || slices.ContainsFunc(p.headroom.Report().Resources, (*fairfeedv1.Headroom_Resource).GetOverCapacity)
 	return own
 }
 

@@ -20,6 +20,8 @@ const (
 	interval, callSpacing = 250 * time.Millisecond, 15 * time.Millisecond
 	// A delay counts once it has lasted for so many measurements.
 	lastingSamples = 4
+	// Time with no room adds up to longestShortage, and time with room wears it off. Above briefShortage the puller is saturated.
+	briefShortage, longestShortage = 2 * time.Second, 10 * time.Second
 )
 
 // Config connects a Board to its process.
@@ -40,6 +42,7 @@ type Board struct {
 	// samples is the last of its own, oldest first.
 	samples   [lastingSamples]Health
 	sampledAt time.Time
+	shortage  time.Duration
 	peers     map[string]*peer
 }
 
@@ -67,6 +70,12 @@ func (b *Board) Run(ctx context.Context) {
 		}
 		b.mu.Lock()
 		own.Delay = max(own.Delay, time.Since(b.sampledAt)-2*interval) // The process may have been paused.
+		if own.HasRoom() {
+			b.shortage = max(b.shortage-interval, 0)
+		} else {
+			b.shortage = min(b.shortage+interval, longestShortage)
+		}
+		own.Saturated = b.shortage > briefShortage
 		b.samples, b.sampledAt = [lastingSamples]Health(append(b.samples[1:], own)), time.Now()
 		maps.DeleteFunc(b.peers, func(address string, _ *peer) bool { return !slices.Contains(addresses, address) })
 		for _, address := range addresses {
@@ -91,7 +100,7 @@ func (b *Board) ask(ctx context.Context, address string, p *peer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	*p = peer{said: Health{
-		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(), Congested: answer.GetCongested(),
+		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(), Congested: answer.GetCongested(), Saturated: answer.GetSaturated(),
 		Gone: err != nil && status.Code(err) != codes.Unimplemented, // A puller of the last release has answered, and counts as fresh.
 	}}
 }
@@ -99,7 +108,7 @@ func (b *Board) ask(ctx context.Context, address string, p *peer) {
 // Answer is this process's answer to a heartbeat.
 func (b *Board) Answer() *peerv1.HeartbeatResponse {
 	own := b.Of(b.config.Self)
-	return &peerv1.HeartbeatResponse{DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause, Congested: own.Congested}
+	return &peerv1.HeartbeatResponse{DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause, Congested: own.Congested, Saturated: own.Saturated}
 }
 
 // Of returns the health of this process or a peer. One that is not listed is gone.
@@ -133,7 +142,7 @@ func (b *Board) Proven() bool {
 	return time.Since(b.sampledAt) < 2*interval+Margin && !slices.ContainsFunc(b.samples[:], Health.Late)
 }
 
-// Slow reports whether some other puller is fresh, and clearly better than the one at address.
+// Slow reports whether some other puller has room, and is clearly better than the one at address.
 func (b *Board) Slow(address string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -152,7 +161,7 @@ func (b *Board) HasBetterPath(host string) bool {
 	for address := range b.peers {
 		if other := b.ofLocked(address); slices.Contains(other.Congested, host) {
 			congested++
-		} else if !other.Late() {
+		} else if other.HasRoom() {
 			free++
 		}
 	}

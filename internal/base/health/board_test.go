@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,4 +108,23 @@ func TestAStreamLeavesASlowPathOnlyIfTheOtherPullersAreFreeOfIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPullerThatIsFreshForAMomentIsNoAlternative(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay atomic.Int64
+		board := run(t, func() time.Duration { return time.Duration(delay.Load()) }, machine{delay: time.Minute})
+		for _, step := range []struct {
+			delay, lasts time.Duration
+			peerSlow     bool
+		}{
+			{time.Second, time.Second, false}, {0, time.Second, true}, // a hiccup
+			{time.Second, time.Minute, false}, {0, 5 * time.Second, false}, {0, 5 * time.Second, true},
+		} {
+			delay.Store(int64(step.delay))
+			if time.Sleep(step.lasts + time.Millisecond); board.Slow("peer") != step.peerSlow {
+				t.Errorf("after a delay of %v for %v, the later puller's being slow is %v", step.delay, step.lasts, !step.peerSlow)
+			}
+		}
+	})
 }

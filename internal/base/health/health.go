@@ -1,6 +1,6 @@
 // Package health says how fresh each puller is, by outcome: how late live changes pass through it.
 //
-// Work belongs where it is fresher. So a puller is slow only beside one that is not, and by a margin.
+// Work belongs where it is fresher. So a puller is slow only beside one that is fresh and has room, and by a margin.
 // A slow store, or a load that is too much for all, makes none slow. See journal/placement.md.
 package health
 
@@ -19,6 +19,8 @@ type Health struct {
 	Delay time.Duration
 	// Cause says in a few words what is slow about it, while it is late.
 	Cause string
+	// Saturated says that it has lately had no room for its own work. A full puller is fresh for a moment now and then.
+	Saturated bool
 	// Congested lists the hosts to which its changes have just had to wait for the network.
 	Congested []string
 	// Gone says that it refuses heartbeats, or has long left them unanswered.
@@ -33,8 +35,11 @@ func (h Health) WorseThan(other Health) bool {
 	return !other.Gone && (h.Gone || h.Delay > 2*other.Delay+Margin)
 }
 
-// SlowBeside reports whether the other is fresh, and clearly better.
-func (h Health) SlowBeside(other Health) bool { return !other.Late() && h.WorseThan(other) }
+// HasRoom reports whether it is an alternative for more work.
+func (h Health) HasRoom() bool { return !h.Late() && !h.Saturated }
+
+// SlowBeside reports whether the other has room, and is clearly better.
+func (h Health) SlowBeside(other Health) bool { return other.HasRoom() && h.WorseThan(other) }
 
 // Declines reports whether an heir should leave a slice's streams to its owner. One that is late
 // itself would only be later with them, and the slice would be followed twice. One whose link has no room for the slice

@@ -43,7 +43,7 @@ func (m limping) play() (recuts int, lastDelay time.Duration) {
 		if len(s.observe(m.pullers, reports, p.delaysOfSlow(cfg))) == 0 {
 			continue
 		}
-		if next := s.relieve(plan, m.pullers, func(layout.Cost) *layout.Profile { return work }); !next.Equal(plan) {
+		if next := s.relieve(plan, m.pullers, nil, func(layout.Cost) *layout.Profile { return work }); !next.Equal(plan) {
 			s.settling, s.givers = strainedChecks, plan.Givers(next)
 			plan, recuts = next, recuts+1
 		}
@@ -74,6 +74,47 @@ func TestKeysGoByWhatEachPullerCanCarry(t *testing.T) {
 		}
 		if recuts, _ := m.play(); recuts > 0 {
 			t.Errorf("seed %d: all were slow, and had %d recuts", seed, recuts)
+		}
+	}
+}
+
+// Each puller's host withholds now more and now less, and together they have too little. Their feeds stay on time,
+// since they let some streams fall behind, and whichever is best off for the moment seems to have room.
+func TestNothingMovesAmongPullersThatAreFullInTurn(t *testing.T) {
+	for seed := range uint64(20) {
+		random, work, pullers := rand.New(rand.NewPCG(seed, 0)), new(layout.Profile), []string{"a", "b", "c", "d", "e", "f"}
+		for shard := range shardCount {
+			work.AddShards(shardKey(shard), 1)
+		}
+		plan, s, cores, owed := layout.Cut(work, pullers), newStrain(), map[string]float64{}, map[string]float64{}
+		cfg := Config{Health: func(addr string) health.Health { return health.Health{Saturated: owed[addr] > 0} }}
+		p, recuts := &pass{roster: layout.Roster{Serving: pullers}}, 0
+		for second := range 300 {
+			reports := survey{}
+			for _, addr := range pullers {
+				if second%5 == 0 {
+					cores[addr] = 1.2 + 0.8*random.Float64()
+				}
+				need := 1.8 * plan.Owned(work)[addr] / work.Total() * float64(len(pullers))
+				if owed[addr] = max(owed[addr]+need-cores[addr], 0); owed[addr] > 0 {
+					need *= 0.75 // The rest counts as bulk work.
+				}
+				cpu := &fairfeedv1.Headroom_Resource{Name: string(capacity.CPU), Use: cores[addr], LiveUse: min(need, cores[addr]), Limit: 2}
+				if cpu.OverCapacity = cpu.LiveUse == cpu.Use; cpu.OverCapacity {
+					cpu.Limit = cpu.Use
+				}
+				reports[addr] = report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{cpu}}}
+			}
+			if len(s.observe(pullers, reports, nil)) == 0 {
+				continue
+			}
+			if next := s.relieve(plan, pullers, p.saturated(cfg), func(layout.Cost) *layout.Profile { return work }); !next.Equal(plan) {
+				s.settling, s.givers = strainedChecks, plan.Givers(next)
+				plan, recuts = next, recuts+1
+			}
+		}
+		if recuts > 3 { // These come before all have fallen behind. By live use alone there are about forty.
+			t.Errorf("seed %d: %d recuts", seed, recuts)
 		}
 	}
 }

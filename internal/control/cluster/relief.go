@@ -65,7 +65,7 @@ func pressed(r *fairfeedv1.Headroom_Resource) bool {
 	return r.OverCapacity || capacity.KindOf(r) != capacity.CPU && r.Scarce
 }
 
-// delaysOfSlow has the pullers that answer heartbeats, and are clearly later than one that is fresh.
+// delaysOfSlow has the pullers that answer heartbeats, and are clearly later than one that has room.
 func (p *pass) delaysOfSlow(cfg Config) map[string]time.Duration {
 	delays := map[string]time.Duration{}
 	for _, addr := range slices.Concat(p.roster.Serving, p.roster.Draining) {
@@ -75,6 +75,11 @@ func (p *pass) delaysOfSlow(cfg Config) map[string]time.Duration {
 		}
 	}
 	return delays
+}
+
+// saturated lists the serving pullers that can take no more keys.
+func (p *pass) saturated(cfg Config) []string {
+	return slices.DeleteFunc(slices.Clone(p.roster.Serving), func(addr string) bool { return !cfg.Health(addr).Saturated })
 }
 
 // shown returns the room that a slow puller has shown. Whatever holds it back, it cannot carry all the work that it has.
@@ -136,7 +141,7 @@ func (s *strain) observe(pullers []string, survey survey, slow map[string]time.D
 }
 
 // usage returns each puller's live use of a resource and its limit, or nil if none has been pressed against. Known says that no limit is a guess.
-func (s *strain) usage(resource capacity.Kind, pullers []string) (_ map[string]layout.Usage, known bool) {
+func (s *strain) usage(resource capacity.Kind, pullers, saturated []string) (_ map[string]layout.Usage, known bool) {
 	var largest float64
 	for _, addr := range pullers {
 		largest = max(largest, s.limits[shortage{addr, resource}])
@@ -151,6 +156,8 @@ func (s *strain) usage(resource capacity.Kind, pullers []string) (_ map[string]l
 		switch {
 		case r.GetOverCapacity(): // what passes does not show by how much
 			u.Use = max(u.Use, u.Limit/layout.ReliefShare)
+		case slices.Contains(saturated, addr): // Its live use leaves out the streams that it has let fall behind.
+			u.Limit = u.Use
 		case u.Limit == 0 && r.GetLimit() > 0:
 			u.Limit = max(largest, r.Limit)
 		case u.Limit == 0: // there is room until that is disproved
@@ -162,11 +169,11 @@ func (s *strain) usage(resource capacity.Kind, pullers []string) (_ map[string]l
 }
 
 // relieve returns the plan under which the pullers are about equally full, or current if some resource is too little for any.
-func (s *strain) relieve(current layout.Layout, pullers []string, weigh func(layout.Cost) *layout.Profile) layout.Layout {
+func (s *strain) relieve(current layout.Layout, pullers, saturated []string, weigh func(layout.Cost) *layout.Profile) layout.Layout {
 	clear(s.checks)
 	var resources []layout.Resource
 	for _, kind := range slices.Sorted(maps.Keys(costs)) {
-		usage, known := s.usage(kind, pullers)
+		usage, known := s.usage(kind, pullers, saturated)
 		if usage == nil {
 			continue
 		}
@@ -199,7 +206,7 @@ func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
 		return false
 	}
 	weigh := func(cost layout.Cost) *layout.Profile { return census.WithCost(samples, current, cost) }
-	plan := c.strain.relieve(current, serving, weigh)
+	plan := c.strain.relieve(current, serving, p.saturated(c.cfg), weigh)
 	if plan.Equal(current) {
 		return false
 	}

@@ -102,7 +102,8 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 		return
 	}
 	samples, ok := c.completeLoad(ctx, p)
-	if !ok || len(p.delaysOfSlow(c.cfg)) > 0 { // A slow puller's rates say little of its load.
+	// The rates of a slow or saturated puller say little of its load.
+	if !ok || len(p.delaysOfSlow(c.cfg)) > 0 || 2*len(p.saturated(c.cfg)) > len(p.roster.Serving) {
 		c.drift = layout.Drift{}
 		return
 	}

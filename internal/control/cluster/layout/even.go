@@ -16,7 +16,7 @@ type Usage struct{ Use, Limit float64 }
 // Measured returns a resource that the pullers use so under l. Its shares are the weights that would fill them.
 // A puller's use for each unit of weight comes from its own figures, which show wide rows, gateways' streams and a slow
 // processor. The cluster's mean is mixed in for a puller that owns next to nothing, and counts equally once one is
-// over capacity, since what that one needs is then a guess.
+// over capacity, since what that one needs is then a guess. But one that is full has room for no more than it owns.
 func (l Layout) Measured(weights *Profile, usage map[string]Usage) Resource {
 	meanUse, mixed := 1e-9, 0.1 // a resource that nobody uses has room for any weight, but not an infinite one
 	for _, u := range usage {
@@ -28,6 +28,9 @@ func (l Layout) Measured(weights *Profile, usage map[string]Usage) Resource {
 	owned, meanOwned, shares := l.Owned(weights), weights.Total()/float64(len(usage)), Shares{}
 	for puller, u := range usage {
 		shares[puller] = u.Limit * (owned[puller] + mixed*meanOwned) / (u.Use + mixed*meanUse)
+		if u.Use >= u.Limit {
+			shares[puller] = min(shares[puller], owned[puller])
+		}
 	}
 	return Resource{weights, shares}
 }
