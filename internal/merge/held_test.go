@@ -122,3 +122,53 @@ func TestAPieceThatWaitsForTheOthersKeepsNothingFromThem(t *testing.T) {
 		})
 	}
 }
+
+// claimedLogs counts each puller's probes by held pieces. Only "a" has the history, unless shared is set.
+type claimedLogs struct {
+	*turnTakingLegs
+	shared bool
+	claims map[string]int
+}
+
+// Read brings nothing of the first slice, for which the second then waits.
+func (c claimedLogs) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, send deliver) error {
+	if keys.FromProto(request.Leg.Span).Start == key(0) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return c.turnTakingLegs.Read(ctx, puller, request, send)
+}
+
+func (c claimedLogs) Probe(_ context.Context, puller string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
+	var version uint64
+	c.locked(func() {
+		if version = c.layout.Version; leg.Held {
+			c.claims[puller]++
+		}
+	})
+	if puller == "a" && version > 2 && !leg.Insists {
+		return nil, errUnavailable // It has lost the slice for being late.
+	}
+	return &pullerv1.ProbeResponse{Abreast: true, Covers: puller == "a" || c.shared, ResolvedTs: lastTS, LayoutVersion: version}, nil
+}
+
+func TestAHeldPieceClaimsTheOneLogThatItWillRead(t *testing.T) {
+	for shared, last := range map[bool]string{false: "a", true: "b"} {
+		synctest.Test(t, func(t *testing.T) {
+			legs := claimedLogs{&turnTakingLegs{fakeCluster: newFakeCluster(1), turn: make(chan struct{}, 2)}, shared, map[string]int{}}
+			legs.cut([]int{4}, []string{"c", "d"}, []string{"a", "d"})
+			plan := &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: legs.ranges.Proto(), Layout: legs.layout}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			time.AfterFunc(10*time.Second, func() { legs.cut([]int{4}, []string{"c", "d"}, []string{"b"}) })
+			time.AfterFunc(30*time.Second, func() { legs.locked(func() { clear(legs.claims) }) })
+			_ = Run(ctx, Config{
+				Plan: plan, Cluster: legs, Memory: budget.New(plenty), Guide: &ddlGuide{passed: make(chan struct{})},
+				Changes: func([]byte) error { return nil }, Event: func(*fairfeedv1.SubscribeResponse) error { return nil },
+			})
+			if len(legs.claims) != 1 || legs.claims[last] < 9 {
+				t.Errorf("in its last half minute it should have claimed the log of %s, and claimed %v", last, legs.claims)
+			}
+		})
+	}
+}

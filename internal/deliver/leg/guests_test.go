@@ -79,3 +79,24 @@ func TestAPullerIsOutrunOnlyIfAThirdOfItsReadersSaySo(t *testing.T) {
 		}
 	})
 }
+
+// resolvedFeed has every key resolved up to the present.
+type resolvedFeed struct{ *feed.Feed }
+
+func (f resolvedFeed) Resolved(keys.Set) uint64 { return f.Now() }
+
+func TestAFormerOwnerFollowsTheKeysOfAHeldReaderWhileItProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, log, began := newService(oneSubscription{}), changelog.New(changelog.Config{MemoryBytes: 1 << 20}), now()
+		followed := feed.New(feed.Config{Log: log, Now: began})
+		followed.Follow(subscribed, began)
+		s.config.Feed, s.config.Log, s.config.Backfill.Gate = resolvedFeed{followed}, log, s.config.Sends
+		for _, held := range []bool{true, true, true, false} {
+			catalogtest.Must(s.Probe(t.Context(), &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: began, Held: held}))
+			time.Sleep(heldFor * 2 / 3)
+			if followed.Retain(nil); held != (len(followed.Unfollowed(subscribed)) == 0) {
+				t.Fatalf("after a probe with held=%v, it has let go of %v", held, followed.Unfollowed(subscribed))
+			}
+		}
+	})
+}

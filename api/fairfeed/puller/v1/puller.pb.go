@@ -738,6 +738,8 @@ type Leg struct {
 	Outrun bool `protobuf:"varint,17,opt,name=outrun,proto3" json:"outrun,omitempty"`
 	// In a probe: the reader would return to this puller, and is at another.
 	Away bool `protobuf:"varint,18,opt,name=away,proto3" json:"away,omitempty"`
+	// In a probe: the reader waits for the rest of its stream with no leg, and will then go on here.
+	Held bool `protobuf:"varint,19,opt,name=held,proto3" json:"held,omitempty"`
 	// The reader's, if it has one. It can then take compressed frames.
 	Zone string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The reader has come for this puller's zone. If it has no second copy to offer, it is to be a proxy for the owner.
@@ -842,6 +844,13 @@ func (x *Leg) GetOutrun() bool {
 func (x *Leg) GetAway() bool {
 	if x != nil {
 		return x.Away
+	}
+	return false
+}
+
+func (x *Leg) GetHeld() bool {
+	if x != nil {
+		return x.Held
 	}
 	return false
 }
@@ -1741,7 +1750,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\apullers\x18\x02 \x03(\tR\apullers\"2\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06starts\x18\x01 \x03(\fR\x06starts\x12\x0e\n" +
-	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xb9\x03\n" +
+	"\x02ts\x18\x02 \x03(\x04R\x02ts\"\xcd\x03\n" +
 	"\x03Leg\x122\n" +
 	"\x06reader\x18\x01 \x01(\v2\x1a.fairfeed.puller.v1.ReaderR\x06reader\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x12\x1f\n" +
@@ -1754,6 +1763,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\ainsists\x18\x10 \x01(\bR\ainsists\x12\x16\n" +
 	"\x06outrun\x18\x11 \x01(\bR\x06outrun\x12\x12\n" +
 	"\x04away\x18\x12 \x01(\bR\x04away\x12\x12\n" +
+	"\x04held\x18\x13 \x01(\bR\x04held\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x12\n" +
 	"\x04near\x18\x1f \x01(\bR\x04nearJ\x04\b\x04\x10\x05\"\x8c\x01\n" +
 	"\tSelection\x12\x17\n" +
