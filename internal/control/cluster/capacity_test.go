@@ -118,3 +118,26 @@ func TestNothingMovesAmongPullersThatAreFullInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestAPullerIsNotJudgedWhileItTakesUpKeys(t *testing.T) {
+	for name, c := range map[string]struct {
+		// live is how many of its thousand shards are so at a check.
+		live       func(check int) int
+		from, upTo int
+	}{
+		"it fills for 20 s":          {func(check int) int { return min(50*check, 1000) }, 40, 45},
+		"it gets no further":         {func(check int) int { return min(50*check, 100) }, 3, 8},
+		"it keeps losing some nodes": {func(check int) int { return 1000 - check%5*100 }, 1, 4},
+	} {
+		s, pullers, check := newStrain(), []string{"a", "b"}, 0
+		for ; check < 100; check++ {
+			reports := survey{"a": {shards: 1000, live: uint64(c.live(check)), room: new(fairfeedv1.Headroom)}}
+			if len(s.observe(pullers, reports, map[string]time.Duration{"a": time.Duration(1+check) * time.Second})) > 0 {
+				break
+			}
+		}
+		if check < c.from || check > c.upTo {
+			t.Errorf("%s, and was found strained at check %d", name, check)
+		}
+	}
+}

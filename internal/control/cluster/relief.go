@@ -21,6 +21,8 @@ const (
 	tightWeight = 0.25
 	// One at which a puller is slow, but no later than at the last, counts for so much. By then its readers have tried it again.
 	steadyWeight = 0.15
+	// A puller is filling while fillingShare of its shards go live between checks. It then has as long again, up to fillingChecks, for its readers' backlog.
+	fillingShare, fillingChecks = 0.005, 30
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
 )
@@ -40,6 +42,7 @@ type strain struct {
 	// settling is for how many more checks the last move may be the cause or the cure, and givers the pullers that it relieves.
 	settling int
 	givers   []string
+	fills    map[string]fill
 	// delays and rooms are the pullers' last. A slow one often leaves a survey unanswered.
 	delays map[string]time.Duration
 	rooms  map[string]*fairfeedv1.Headroom
@@ -49,10 +52,27 @@ type strain struct {
 	calmSince time.Time
 }
 
+// fill follows a puller's taking up of keys, as it starts, inherits or is given them. That work passes, and shows nothing of what it can carry.
+type fill struct {
+	// live is the most of its present shards that have been so. Shards that it keeps losing and regaining are no fill.
+	live   uint64
+	checks int
+}
+
+func (f fill) after(r report) fill {
+	if r.room == nil { // It has not answered.
+		return fill{f.live, max(f.checks-1, 0)}
+	}
+	if float64(r.live) > float64(f.live)+fillingShare*float64(r.shards) && float64(r.live) < minLiveShare*float64(r.shards) {
+		return fill{r.live, min(f.checks+1, fillingChecks)}
+	}
+	return fill{min(max(f.live, r.live), r.shards), max(f.checks-1, 0)}
+}
+
 func newStrain() strain {
 	return strain{
 		checks: map[string]float64{}, limits: map[shortage]float64{}, calmSince: time.Now(),
-		delays: map[string]time.Duration{}, rooms: map[string]*fairfeedv1.Headroom{},
+		fills: map[string]fill{}, delays: map[string]time.Duration{}, rooms: map[string]*fairfeedv1.Headroom{},
 	}
 }
 
@@ -96,6 +116,10 @@ func (s *strain) observe(pullers []string, survey survey, slow map[string]time.D
 	var overloaded, tight []string
 	for _, addr := range pullers {
 		s.rooms[addr] = cmp.Or(survey[addr].room, s.rooms[addr])
+		if s.fills[addr] = s.fills[addr].after(survey[addr]); s.fills[addr].checks > 0 {
+			s.checks[addr] = 0
+			continue
+		}
 		delay, isSlow := slow[addr]
 		weight := 1.0
 		if isSlow {
@@ -119,8 +143,6 @@ func (s *strain) observe(pullers []string, survey survey, slow map[string]time.D
 		switch {
 		case s.settling > 0 && (!isSlow || slices.Contains(s.givers, addr)):
 			s.checks[addr] = 0
-		case s.settling > 0: // It may only be busy with registering.
-			overloaded, s.checks[addr] = append(overloaded, addr), s.checks[addr]+weight/2
 		case isSlow || report{room: s.rooms[addr]}.overloaded():
 			overloaded, s.checks[addr], s.calmSince = append(overloaded, addr), s.checks[addr]+weight, time.Now()
 		case slices.ContainsFunc(resources, func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) && !roomy(r) }):
