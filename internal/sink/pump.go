@@ -30,6 +30,8 @@ type pump struct {
 	report func(error)
 	// full, unless nil, is asked at each checkpoint whether to flush at once.
 	full func() bool
+	// windowed, unless nil, may put off a flush.
+	windowed destination.Windowed
 	// empty is nil unless the writer needs previous values.
 	empty *emptyValues
 	// strays is deleted before anything else is written.
@@ -96,6 +98,8 @@ func (p *pump) run(ctx context.Context, next step) error {
 }
 
 func (p *pump) flushable() bool { return p.dirty && !p.split }
+
+func (p *pump) early() bool { return p.windowed != nil && p.windowed.Early(p.checkpoint) }
 
 func (p *pump) flush() error {
 	if !p.flushable() {
@@ -218,7 +222,7 @@ func (p *pump) fill(ctx context.Context, next step) (err error) {
 	if errors.Is(err, errNothingCame) {
 		err = nil
 	}
-	for err == nil && !p.flushable() {
+	for err == nil && (!p.flushable() || p.early()) {
 		err = next(ctx)
 	}
 	return cmp.Or(ctx.Err(), err)
@@ -289,7 +293,7 @@ func (p *pump) batches(batches interface {
 		if err = cmp.Or(err, readErr); err != nil {
 			return err
 		}
-		if !p.split && p.full != nil && p.full() || endsSplit { // The stream may end with a split.
+		if !p.split && p.full != nil && p.full() && !p.early() || endsSplit { // The stream may end with a split.
 			if err := p.flush(); err != nil {
 				return err
 			}

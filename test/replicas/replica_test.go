@@ -35,6 +35,8 @@ type replica struct {
 	kept destination.Destination
 	// flaw is what the last owner that try started found amiss.
 	flaw error
+	// ended counts the DDLs among a batch's steps that would have ended a window.
+	ended int
 
 	// The present generation's stream lists some tables as of fromTS, and then brings batches.
 	fromTS  uint64
@@ -101,8 +103,8 @@ func (r *replica) try(batches ...batch) error {
 }
 
 type writer interface {
-	destination.Committer
-	destination.TableWriter
+	destination.Windowed
+	destination.Passer
 	destination.Watchful
 	destination.Audited
 }
@@ -118,13 +120,21 @@ func (r *replica) destination() destination.Destination {
 	return must(sink.Parse(uri + "?sslmode=disable&" + r.params)).Destination
 }
 
-func (r *replica) resume() (writer, error) {
+func (r *replica) open() (writer, error) {
 	r.part.Session++
 	opened, err := r.destination().Open(r.Context(), r.env, r.part)
 	if err != nil {
 		return nil, err
 	}
-	w, listing := opened.(writer), destination.Schema{TS: r.fromTS}
+	return opened.(writer), nil
+}
+
+func (r *replica) resume() (writer, error) {
+	w, err := r.open()
+	if err != nil {
+		return nil, err
+	}
+	listing := destination.Schema{TS: r.fromTS}
 	var generation uint64
 	var done int
 	if _, _ = fmt.Sscan(string(w.Last().Position), &generation, &done); generation != r.part.Generation {
@@ -136,7 +146,11 @@ func (r *replica) resume() (writer, error) {
 	}
 	for _, b := range r.batches[:done] {
 		listing.TS = b.ts
-		for _, c := range b.changes {
+		changes := slices.Clone(b.changes)
+		for _, step := range b.steps {
+			changes = append(changes, step.changes...)
+		}
+		for _, c := range changes {
 			if delete(listed, c.Before.GetId()); c.After != nil {
 				listed[c.After.Id] = c.After
 			}
@@ -174,6 +188,17 @@ func (r *replica) write(w writer, number int) error {
 	}
 	if err := w.Write(slices.Values(b.rows)); err != nil {
 		return err
+	}
+	for _, step := range b.steps {
+		if step.changes != nil {
+			if !w.Passes(step.changes) {
+				r.ended++
+			}
+			sinktest.Must(r, w.Define(destination.Schema{TS: step.ts, Changes: step.changes}))
+		}
+		if err := w.Write(slices.Values(step.rows)); err != nil {
+			return err
+		}
 	}
 	checkpoint := destination.Checkpoint{Position: fmt.Append(nil, r.part.Generation, number+1), ResumeTS: b.ts, Watermark: b.ts}
 	if b.partial {

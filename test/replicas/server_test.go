@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -51,10 +53,12 @@ func TestRules(t *testing.T) {
 			s.run(t, "watermarks", watermarkCases, true)
 			s.run(t, "emptied", emptiedCases, true)
 			s.run(t, "rewrites", rewriteCases, true)
+			s.run(t, "windows", windowCases, true)
 			t.Run("crashes", s.crashEverywhere)
 			waiting.Wait()
 			s.run(t, "restores", restoreCases, false)
 			s.run(t, "defaults", defaultCases, false)
+			s.run(t, "sizes", sizeCases, false)
 			s.run(t, "packets", packetCases, false)
 			s.run(t, "server", serverCases, false)
 		})
@@ -130,6 +134,29 @@ type fuse struct {
 	left atomic.Int64
 	// answers counts the times that the server has spoken.
 	answers atomic.Int64
+
+	mu sync.Mutex
+	// requests has what clients have said after each answer.
+	requests []string
+	clients  []net.Conn
+}
+
+// requested counts the requests since its last call that have some text.
+func (f *fuse) requested(text string) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	count := len(slices.DeleteFunc(f.requests, func(request string) bool { return !strings.Contains(request, text) }))
+	f.requests = nil
+	return count
+}
+
+// cut closes every connection so far.
+func (f *fuse) cut() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, client := range f.clients {
+		_ = client.Close()
+	}
 }
 
 func (s *server) newFuse(t *testing.T) *fuse {
@@ -146,7 +173,10 @@ func (s *server) newFuse(t *testing.T) *fuse {
 }
 
 func (f *fuse) join(client, server net.Conn) {
-	var blown atomic.Bool
+	var blown, answered atomic.Bool
+	f.mu.Lock()
+	f.clients = append(f.clients, client)
+	f.mu.Unlock()
 	relay := func(to, from net.Conn, passes func([]byte) bool) {
 		defer to.Close()
 		defer from.Close()
@@ -159,9 +189,15 @@ func (f *fuse) join(client, server net.Conn) {
 	}
 	go relay(client, server, func([]byte) bool {
 		f.answers.Add(1)
+		answered.Store(true)
 		return !blown.Load()
 	})
 	go relay(server, client, func(request []byte) bool {
+		if answered.Swap(false) {
+			f.mu.Lock()
+			f.requests = append(f.requests, string(request))
+			f.mu.Unlock()
+		}
 		if commits.Match(request) && f.left.Add(-1) == 0 {
 			blown.Store(true)
 		}

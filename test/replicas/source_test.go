@@ -149,6 +149,8 @@ type batch struct {
 	rows    []change.Change
 	// partial says that it has no watermark.
 	partial bool
+	// steps has parts of it that end no window.
+	steps []batch
 }
 
 func at(ts uint64, rows ...change.Change) batch {

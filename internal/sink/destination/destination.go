@@ -101,6 +101,14 @@ type Chain interface {
 	Full() bool
 }
 
+// Windowed is a Committer that holds its rows until each Flush.
+type Windowed interface {
+	Committer
+	// Full is as a Chain's. Early puts off any Flush that nothing but time or size calls for.
+	Full() bool
+	Early(Checkpoint) bool
+}
+
 // Reloader is a Committer that fills its destination again by itself, where another would stop for having lost rows.
 type Reloader interface {
 	Committer

@@ -23,6 +23,9 @@ const (
 
 var ofPrivileges = []uint16{1044, 1045, 1095, 1142, 1143, 1227}
 
+// ofSize has the errors for a transaction's size: in the binary log's cache, in locks, in Group Replication and in Galera.
+var ofSize = []uint16{1197, 1206, 3100, 1180}
+
 // passing has the errors about the server's state.
 var passing = slices.Concat(
 	[]uint16{1040, 1053, 1152, 1158, 1159, 1160, 1161, 1203, 1226, 1317, 1927, 1969, 3024, 3169, 4031},                            // the connection or the statement was ended
@@ -96,6 +99,8 @@ func classify(err error) error {
 		return &replica.Refusal{Err: replica.ErrOversized, Fault: replica.InRow}
 	case code == errLogFormat: // Only an administrator may change that, even for one session.
 		return errors.New("the server logs statements, which it cannot do under READ COMMITTED; set its binlog_format to ROW or MIXED")
+	case slices.Contains(ofSize, code):
+		return fmt.Errorf("%w: %w", replica.ErrTooLarge, withholdValues(err))
 	case code == 0 || slices.Contains(passing, code) || lacksRoom.MatchString(err.Error()):
 		return withholdValues(err)
 	case code == errDuplicate || code == errOverflow:

@@ -144,12 +144,16 @@ func (d dialect) DeleteByKey(t *replica.Table, tuples [][]string) string {
 	if !d.mariaDB {
 		return "DELETE /*+ INDEX(t) */ FROM " + t.SQL(d) + " AS t WHERE " + d.identify(m, spellings, tuples)
 	}
-	var block strings.Builder
+	var statements []string
 	each := fmt.Sprintf("DELETE %[1]s FROM %[1]s WHERE ", t.SQL(d)) // The form for one table finds no index for a tuple.
 	for one := range slices.Chunk(tuples, 1) {
-		block.WriteString(each + d.identify(m, spellings, one) + "; ")
+		statements = append(statements, each+d.identify(m, spellings, one))
 	}
-	return "BEGIN NOT ATOMIC " + block.String() + "END"
+	return strings.Join(statements, "; ")
+}
+
+func (dialect) Counted(statement string) []string {
+	return []string{statement, "SELECT 1 FROM DUAL WHERE row_count() > 0"}
 }
 
 // identify takes tuples that end with their spellings.

@@ -57,7 +57,7 @@ type session struct {
 func (s server) dial(ctx context.Context, env destination.Environment) (_ session, err error) {
 	config := driver.NewConfig()
 	config.Net, config.Addr, config.User, config.DialFunc = "tcp", s.Address(), s.User, destination.Dialer().DialContext
-	config.ClientFoundRows, config.Logger = true, &driver.NopLogger{}
+	config.ClientFoundRows, config.MultiStatements, config.Logger = true, true, &driver.NopLogger{}
 	config.MaxAllowedPacket = 0 // The server says.
 	config.AllowFallbackToPlaintext = s.MayGoPlain()
 	if config.Passwd, config.TLS, err = s.Load(env); err != nil {
@@ -149,18 +149,18 @@ func (c *conn) Exec(statement string) (matched int64, err error) {
 }
 
 func (c *conn) Lock(name string, confirm func() error) error {
-	for {
-		rows, err := replica.Query(c, fmt.Sprintf("SELECT get_lock(%[1]s, 0), is_used_lock(%[1]s)", c.Text(name)))
+	const alters = "SELECT 1 FROM information_schema.processlist WHERE id = is_used_lock(%[1]s) AND info LIKE 'ALTER TABLE %%'"
+	for seconds := 0; ; seconds = 2 {
+		rows, err := replica.Query(c, fmt.Sprintf("SELECT get_lock(%[1]s, %[2]d), is_used_lock(%[1]s), EXISTS ("+alters+")", c.Text(name), seconds))
 		if err != nil || rows[0][0] == "1" {
 			return err
 		}
 		if err := confirm(); err != nil {
 			return err
 		}
-		if _, err := c.Exec("KILL " + cmp.Or(rows[0][1], "0")); err != nil && number(err) != errNoSuchThread {
-			return err
-		}
-		if rows, err = replica.Query(c, fmt.Sprintf("SELECT get_lock(%s, 10)", c.Text(name))); err != nil || rows[0][0] == "1" {
+		if rows[0][2] == "1" {
+			c.report(fmt.Errorf("waiting for MySQL, whose thread %s is still altering a table for the sink", rows[0][1]))
+		} else if _, err := c.Exec("KILL " + cmp.Or(rows[0][1], "0")); err != nil && number(err) != errNoSuchThread {
 			return err
 		}
 	}

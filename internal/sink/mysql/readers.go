@@ -2,6 +2,7 @@ package mysql
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 const (
 	errLockTimeout    = 1205
+	errInterrupted    = 1317
 	errMariaDBTimeout = 1969
 	errMySQLTimeout   = 3024
 )
@@ -20,6 +22,39 @@ const guarded = "NOT EXISTS (SELECT 1 FROM fairfeed.snapshot_guard)"
 
 func (c *conn) RenewGuard(patience time.Duration) (bool, error) {
 	return c.execWithin(patience, "TRUNCATE TABLE fairfeed.snapshot_guard")
+}
+
+// Redefine sets no short limit on the wait, which would also end a long ALTER at its last lock, when its work is done.
+// Another connection looks once, and ends the statement if it is waiting then.
+func (c *conn) Redefine(statements, _ []string, patience time.Duration) ([]string, error) {
+	for i, statement := range statements {
+		ended := make(chan bool, 1)
+		timer := time.AfterFunc(patience, func() { ended <- c.endIfWaiting() })
+		_, err := c.Exec(statement)
+		if !timer.Stop() && <-ended && number(err) == errInterrupted {
+			return statements[i:], nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// endIfWaiting leaves the statement alone if the server cannot be asked.
+func (c *conn) endIfWaiting() bool {
+	ctx, cancel := context.WithTimeout(c.ctx, replica.ConnectTimeout)
+	defer cancel()
+	other, err := c.server.dial(ctx, c.env)
+	if err != nil {
+		return false
+	}
+	defer other.Close()
+	query := fmt.Sprint("SELECT 1 FROM information_schema.processlist WHERE state LIKE 'Waiting for % lock' AND id = ", c.id)
+	if err = other.QueryRowContext(ctx, query).Scan(new(int)); err == nil {
+		_, err = other.ExecContext(ctx, fmt.Sprint("KILL QUERY ", c.id))
+	}
+	return err == nil
 }
 
 // execWithin reports false if a statement has waited so long for a table's lock.

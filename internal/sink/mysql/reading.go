@@ -65,23 +65,30 @@ func (d dialect) Shared(name string) string {
 }
 
 func (c *conn) Scan(query string, visit func(cells [][]byte)) error {
-	return c.watch(len(query), func() error {
-		rows, err := c.QueryContext(c.ctx, query)
+	return c.ScanAll([]string{query}, func(_ int, cells [][]byte) { visit(cells) })
+}
+
+func (c *conn) ScanAll(statements []string, visit func(query int, cells [][]byte)) error {
+	request := strings.Join(statements, ";")
+	return c.watch(len(request), func() error {
+		rows, err := c.QueryContext(c.ctx, request)
 		if err != nil {
 			return err
 		}
 		defer rows.Close()
-		names, err := rows.Columns()
-		cells, targets := make([][]byte, len(names)), make([]any, len(names))
-		for i := range cells {
-			targets[i] = (*sql.RawBytes)(&cells[i])
-		}
-		for err == nil && rows.Next() {
-			if err = rows.Scan(targets...); err == nil {
-				visit(cells)
+		for query := 0; err == nil && (query == 0 || rows.NextResultSet()); query++ {
+			names, _ := rows.Columns() // It fails only after the last, or as rows.Err does.
+			cells, targets := make([][]byte, len(names)), make([]any, len(names))
+			for i := range cells {
+				targets[i] = (*sql.RawBytes)(&cells[i])
+			}
+			for err == nil && rows.Next() {
+				if err = rows.Scan(targets...); err == nil {
+					visit(query, cells)
+				}
 			}
 		}
-		return cmp.Or(err, rows.Err())
+		return cmp.Or(err, rows.Err(), rows.Close())
 	})
 }
 

@@ -66,7 +66,8 @@ func classify(err error) error {
 	switch failure, fromServer := errors.AsType[*pgconn.PgError](err); {
 	case !fromServer || failure.Code == codeNoPrivilege || failure.SchemaName == "pg_catalog":
 	case failure.Code == codeOutOfMemory && failure.File == "lock.c":
-		return fmt.Errorf("%w; a commit needs a lock on each of its tables and indexes, so raise the server's max_locks_per_transaction", withholdValues(err))
+		return fmt.Errorf("%w: %w; it needs a lock on each of its tables and indexes, so if this lasts, raise the server's max_locks_per_transaction",
+			replica.ErrTooLarge, withholdValues(err))
 	case faultOf(err) != replica.Passing:
 		return &replica.Refusal{Err: withholdValues(err), Fault: faultOf(err)}
 	case hasCode(failure, "0A", "2B", "3F", "42"):
@@ -88,14 +89,13 @@ func (c replicaConn) Exec(statement string) (matched int64, err error) {
 }
 
 func (c replicaConn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) error {
-	columns := " (" + replica.Names(c, t.Written()) + ")"
 	return c.watch(func() error {
 		var failure error
 		if _, err := c.attempt(func() error {
 			if how == replica.Load {
-				_, failure = c.conn.PgConn().CopyFrom(c.ctx, bytes.NewReader(slices.Concat(rows...)), "COPY "+t.SQL(c)+columns+" FROM STDIN")
+				_, failure = c.conn.PgConn().CopyFrom(c.ctx, bytes.NewReader(slices.Concat(rows...)), "COPY "+t.SQL(c)+" ("+replica.Names(c, t.Written())+") FROM STDIN")
 			} else {
-				_, failure = c.conn.Exec(c.ctx, c.upsert(t, t.SQL(c)+" AS present"+columns, rows)) // Its own name may be "excluded".
+				_, failure = c.conn.Exec(c.ctx, c.Upsert(t, rows)[0])
 			}
 			return failure
 		}); err != nil {
@@ -105,8 +105,9 @@ func (c replicaConn) Write(t *replica.Table, rows [][]byte, how replica.WriteMod
 	})
 }
 
-func (d dialect) upsert(t *replica.Table, target string, lines [][]byte) string {
-	text := []byte("INSERT INTO " + target + " VALUES ")
+// Upsert gives the table another name, since its own may be "excluded".
+func (d dialect) Upsert(t *replica.Table, lines [][]byte) []string {
+	text := []byte("INSERT INTO " + t.SQL(d) + " AS present (" + replica.Names(d, t.Written()) + ") VALUES ")
 	for _, line := range lines {
 		separator := byte('(')
 		for field := range bytes.SplitSeq(line[:len(line)-1], []byte("\t")) {
@@ -115,12 +116,12 @@ func (d dialect) upsert(t *replica.Table, target string, lines [][]byte) string 
 		text = append(text, "),"...)
 	}
 	key := t.KeyColumns()
-	return string(fmt.Appendf(text[:len(text)-1], " ON CONFLICT (%s) DO UPDATE SET %s", replica.Names(d, key), replica.Join(t.Written(), func(c replica.Column) string {
+	return []string{string(fmt.Appendf(text[:len(text)-1], " ON CONFLICT (%s) DO UPDATE SET %s", replica.Names(d, key), replica.Join(t.Written(), func(c replica.Column) string {
 		if isText(c) && slices.Contains(key, c) { // A key that only a collation finds equal becomes NULL, which is refused.
 			return fmt.Sprintf(`%[1]s = CASE WHEN present.%[1]s COLLATE "C" = excluded.%[1]s THEN excluded.%[1]s END`, d.Quote(c.Name))
 		}
 		return d.Quote(c.Name) + " = excluded." + d.Quote(c.Name)
-	})))
+	})))}
 }
 
 func isText(c replica.Column) bool { return strings.HasPrefix(c.Type, "text") }
@@ -146,6 +147,8 @@ func (d dialect) DeleteByKey(t *replica.Table, tuples [][]string) string {
 	return "DELETE FROM " + t.SQL(d) + " WHERE " + d.In(t.KeyColumns(), tuples, replica.Identical)
 }
 
+func (dialect) Counted(statement string) []string { return []string{statement + " RETURNING 1"} }
+
 func (dialect) LimitLockWaits() string { return "SET lock_timeout = '1s'" }
 
 func (d dialect) Digest(t *replica.Table) string {
@@ -157,16 +160,40 @@ func (dialect) InsertNew(table, query string) string {
 }
 
 func (c replicaConn) Lock(name string, confirm func() error) error {
-	holders, err := replica.Query(c, c.Shared(name))
-	if err == nil && len(holders) > 0 {
+	redefines := "state = 'active' AND starts_with(query, " + c.Text(beginRedefining) + ")"
+	for {
+		rows, err := replica.Query(c, "SELECT pg_try_advisory_lock("+c.lockKey(name)+")")
+		if err != nil || rows[0][0] == "t" {
+			return err
+		}
 		if err = confirm(); err == nil {
-			_, err = c.Exec("SELECT pg_terminate_backend(" + holders[0][0] + ")")
+			rows, err = replica.Query(c, "SELECT pid, CASE WHEN "+redefines+" THEN pg_sleep(1) IS NULL ELSE pg_terminate_backend(pid) AND pg_sleep(0.02) IS NOT NULL END"+
+				" FROM pg_stat_activity WHERE pid IN ("+c.Shared(name)+")")
+		}
+		if err != nil {
+			return err
+		}
+		if len(rows) > 0 && rows[0][1] == "f" {
+			c.report(fmt.Errorf("waiting for PostgreSQL, whose process %s is still altering a table for the sink", rows[0][0]))
 		}
 	}
-	if err == nil {
-		_, err = c.Exec("SELECT pg_advisory_lock(" + c.lockKey(name) + ")")
+}
+
+// beginRedefining begins a request that commits by itself.
+const beginRedefining = "/* commits */"
+
+func (c replicaConn) Redefine(statements, record []string, patience time.Duration) ([]string, error) {
+	request := fmt.Sprintf("SAVEPOINT redefine; SET LOCAL lock_timeout = %d; %s", patience.Milliseconds(), strings.Join(slices.Concat(statements, record), "; "))
+	if len(record) > 0 {
+		request = beginRedefining + request + "; COMMIT; BEGIN"
 	}
-	return err
+	c.sparesStatement.Store(len(record) > 0)
+	_, err := c.Exec(request)
+	if c.sparesStatement.Store(len(record) > 0 && c.conn.IsClosed()); lockedOut(err) {
+		_, err = c.Exec("ROLLBACK TO redefine; RELEASE redefine")
+		return statements, err
+	}
+	return nil, err
 }
 
 func (d dialect) Holder(name string) string { return d.Shared(name) }

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/replica"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -51,6 +53,27 @@ func (s *session) Scan(query string, visit func(cells [][]byte)) error {
 		}
 		_, err := result.Close()
 		return classify(err)
+	})
+}
+
+func (s *session) ScanAll(statements []string, visit func(query int, cells [][]byte)) error {
+	batch := new(pgconn.Batch)
+	for _, statement := range statements {
+		batch.ExecParams(statement, nil, nil, nil, nil)
+	}
+	return s.watch(func() error {
+		results := s.conn.PgConn().ExecBatch(s.ctx, batch)
+		for query := 0; results.NextResult(); {
+			result := results.ResultReader()
+			for result.NextRow() {
+				visit(query, result.Values())
+			}
+			if len(result.FieldDescriptions()) > 0 {
+				query++
+			}
+			_, _ = result.Close() // results has any error too.
+		}
+		return classify(results.Close())
 	})
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -32,17 +34,24 @@ type session struct {
 	name   string
 	report func(error)
 	conn   *pgx.Conn
+	// sparesStatement keeps pgx from dialling the server to cancel one whose connection is lost.
+	sparesStatement atomic.Bool
 	// ctx ends when the server has stopped answering.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 }
 
-func (p *server) open(ctx context.Context, env destination.Environment, name string, report func(error)) (*session, error) {
-	conn, err := p.connect(ctx, env, name)
+func (p *server) open(ctx context.Context, env destination.Environment, name string, report func(error)) (_ *session, err error) {
+	s := &session{server: p, env: env, name: name, report: report}
+	s.conn, err = p.connectBy(ctx, env, name, func(ctx context.Context, network, address string) (net.Conn, error) {
+		if s.sparesStatement.Load() {
+			return nil, net.ErrClosed
+		}
+		return destination.Dialer().DialContext(ctx, network, address)
+	})
 	if err != nil {
 		return nil, p.explain(err)
 	}
-	s := &session{server: p, env: env, name: name, report: report, conn: conn}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	return s, nil
 }
@@ -52,14 +61,18 @@ func (s *session) Close() {
 	disconnect(s.ctx, s.conn)
 }
 
-// connect takes its settings from the URI alone. It overrides what pgx finds in the process's environment and home directory.
 func (p *server) connect(ctx context.Context, env destination.Environment, applicationName string) (*pgx.Conn, error) {
+	return p.connectBy(ctx, env, applicationName, destination.Dialer().DialContext)
+}
+
+// connectBy takes its settings from the URI alone. It overrides what pgx finds in the process's environment and home directory.
+func (p *server) connectBy(ctx context.Context, env destination.Environment, applicationName string, dial pgconn.DialFunc) (*pgx.Conn, error) {
 	config, err := pgx.ParseConfig("sslmode=disable target_session_attrs=any user=fairfeed")
 	if err != nil {
 		return nil, err
 	}
 	config.Host, config.Port, config.Database, config.User = p.Host, p.Port, p.database, p.User
-	config.DialFunc, config.ConnectTimeout = destination.Dialer().DialContext, replica.ConnectTimeout
+	config.DialFunc, config.ConnectTimeout = dial, replica.ConnectTimeout
 	config.RuntimeParams = map[string]string{"application_name": applicationName, "client_encoding": "UTF8"}
 	if config.Password, config.TLSConfig, err = p.Load(env); err != nil {
 		return nil, err

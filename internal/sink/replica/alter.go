@@ -169,7 +169,9 @@ func (w *writer) become(old, next *Table, statements []string) error {
 			return err
 		}
 	}
-	return w.step(redefinition(old, next), statements...)
+	it := redefinition(old, next)
+	it.redefines = true
+	return w.step(it, statements...)
 }
 
 func redefinition(old, next *Table) intent {

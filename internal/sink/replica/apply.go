@@ -1,158 +1,118 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
-	"github.com/fairfeed/fairfeed/internal/sink/destination"
-	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-// A chunk takes a table from one of the source's states to a later one. It first deletes each row that goes or gives up a unique
-// value, and then writes each row's last version. Whatever is left after the deletes is in the later state too, so nothing collides.
-
-// chunkKind says how much of a transaction that outgrows a chunk has come.
-type chunkKind int
-
-const (
-	whole chunkKind = iota
-	// beginning postpones the new rows of constrained tables.
-	beginning
-	// remainder is what was postponed.
-	remainder
-)
-
-// work is what a chunk does to one table.
+// work is what a unit does to one table: first its deletes, and then its puts.
 type work struct {
 	*encoder
-	// deletes has the keys of rows, as tuples.
+	sending
+	// deletes has the keys of rows, as tuples, and spends those of samples.
 	deletes [][]string
-	// unclear has the tuples of changed rows that fail checkKey, by their keys in the store.
-	unclear map[string][][]string
+	spends  map[string][]string
+	unclear []unclearRow
 	puts    []put
-	// latest is each key's place in puts. It is nil while there are only snapshot rows, in order.
-	latest map[string]int
-	// replays says that the server may have rows that are later than these. waited says that these can wait no longer.
-	replays, waited bool
+	// overwrites says that some of the puts' rows are there, and rewritten which samples are among them.
+	overwrites bool
+	rewritten  []string
+	upsert     []string
 }
 
-// put has a row's text, or else why the server can never hold it. It has neither once a later change has replaced it.
+// unclearRow is a changed one that fails checkKey.
+type unclearRow struct {
+	key    string
+	tuples [][]string
+}
+
+// put is a key's last change. It has the row's text, or else why the server can never hold it. A delete has neither.
 type put struct {
 	change.Change
 	text   []byte
 	misfit error
 }
 
-// preparation turns a chunk into work.
-type preparation struct {
-	before, after decoded
-	texts         []byte
-}
-
-func (p *part) prepare(chunk []byte, kind chunkKind) (all []*work, postponed []byte, _ error) {
-	byTable := make(map[*encoder]*work)
-	state := preparation{texts: make([]byte, 0, len(chunk))}
-	var w *work
-	var lastID int64
-	for c := range change.All(chunk) {
-		if id, _, _ := row.SplitKey(c.Key); id != lastID {
-			e := p.encoders[id]
-			if byTable[e] == nil {
-				byTable[e] = &work{encoder: e, unclear: make(map[string][][]string)}
-				all = append(all, byTable[e])
-			}
-			w, lastID = byTable[e], id
+// delete adds a row that is to go, and returns about how many bytes that takes.
+func (w *work) delete(key []byte, d *decoded, finder *sampleFinder) int {
+	tuples := w.appendTuple(nil, d, w.identity)
+	samples := finder.find(key, d)
+	for _, sample := range samples {
+		if w.spends == nil {
+			w.spends = map[string][]string{}
 		}
-		w.replays = w.replays || c.CommitTS <= p.progress.AheadTS
-		postpones := kind == beginning && w.constrained && c.Op != fairfeedv1.Change_DELETE
-		if postpones {
-			postponed = change.Append(postponed, &c)
-		}
-		if err := state.add(w, &c, kind != remainder, !postpones); err != nil {
-			return nil, nil, destination.Permanentf("%w", err)
-		}
+		w.spends[sample] = tuples[0]
 	}
-	return all, postponed, nil
+	if last := len(w.deletes) - 1; last < 0 || !slices.Equal(w.deletes[last], tuples[0]) {
+		w.deletes = append(w.deletes, tuples[0])
+	}
+	return 2 * len(key)
 }
 
-func (s *preparation) add(w *work, c *change.Change, deletes, puts bool) error {
-	gone := c.Op == fairfeedv1.Change_DELETE
-	if !gone {
-		if err := w.decode(&s.after, c.Key, c.Value); err != nil {
+// leastLoadedRows make Load worth requests of its own.
+const leastLoadedRows = 200
+
+func (p *part) apply(works []*work) error {
+	if works[0].shares && !p.impatient {
+		p.impatient = true
+		if err := p.exec(p.conn.LimitLockWaits()); err != nil {
 			return err
 		}
 	}
-	former := &s.after
-	if deletes && (gone || len(w.contested) > 0 && len(c.PreviousValue) > 0) {
-		former = &s.before
-		if err := w.decode(former, c.Key, c.PreviousValue); err != nil {
+	var plain []*work
+	for _, w := range works {
+		p.touched[w.Table] = true
+		if p.prepareUpsert(w) {
+			plain = append(plain, w)
+		} else if err := p.applyAlone(w); err != nil {
 			return err
 		}
-		if (gone || slices.ContainsFunc(w.contested, func(i int) bool { return !former.values[i].Equal(s.after.values[i]) })) && w.checkKey(former) == nil {
-			w.deletes = w.appendTuple(w.deletes, former, w.identity)
-		}
 	}
-	if deletes && len(c.PreviousValue) > 0 && w.checkKey(former) != nil {
-		if _, seen := w.latest[string(c.Key)]; !seen {
-			w.unclear[string(c.Key)] = w.appendTuple(nil, former, w.key)
-		}
-	}
-	if !puts {
-		return nil
-	}
-	next := put{Change: *c}
-	if !gone {
-		longer, misfit := w.appendRow(s.texts, &s.after)
-		if next.misfit = misfit; misfit == nil {
-			next.text, s.texts = longer[len(s.texts):], longer
-		}
-	}
-	w.keepLatest(next)
-	return nil
+	return together(p, plain, func(w *work) error { return cmp.Or(p.makeWay(w), p.exec(w.upsert...)) }, p.applyAlone)
 }
 
-func (w *work) keepLatest(next put) {
-	if w.latest == nil && (next.Op != fairfeedv1.Change_SNAPSHOT || len(w.puts) > 0 && string(next.Key) <= string(w.puts[len(w.puts)-1].Key)) {
-		w.latest = make(map[string]int)
-		for i, p := range w.puts {
-			w.latest[string(p.Key)] = i
-		}
+// prepareUpsert reports whether w.upsert writes a work's rows with no more to be done for them.
+func (p *part) prepareUpsert(w *work) (plain bool) {
+	p.mu.Lock()
+	leftOut := p.mu.leftOut.Any()
+	p.mu.Unlock()
+	rows := textsOf(w.puts)
+	switch {
+	case leftOut || p.waiting.Load() || p.progress.Stale[w.Serial] || len(w.unclear) > 0:
+	case slices.ContainsFunc(w.puts, func(next put) bool { return next.misfit != nil }):
+	case len(rows) == 0:
+		return true
+	case len(rows) < leastLoadedRows || !p.mayLoad(w):
+		w.upsert = p.conn.Upsert(w.Table, rows)
 	}
-	if i, repeated := w.latest[string(next.Key)]; repeated {
-		w.puts[i] = next
-		return
-	}
-	if w.latest != nil {
-		w.latest[string(next.Key)] = len(w.puts)
-	}
-	w.puts = append(w.puts, next)
+	return len(w.upsert) > 0
 }
 
-func (p *part) apply(all []*work) error {
-	var settings []string
-	if p.sharing && !p.impatient {
-		p.impatient, settings = true, []string{p.conn.LimitLockWaits()}
-	}
-	if err := p.exec(settings...); err != nil {
-		return err
-	}
-	for _, w := range all {
-		if err := p.applyTo(w); err != nil {
-			return p.explainWrite(w.Table, err)
+func textsOf(puts []put) (rows [][]byte) {
+	for _, next := range puts {
+		if next.text != nil {
+			rows = append(rows, next.text)
 		}
 	}
-	return nil
+	return rows
+}
+
+func (p *part) mayLoad(w *work) bool {
+	return !w.overwrites && !w.replays && !p.skipped && !p.progress.Stale[w.Serial]
+}
+
+func (p *part) applyAlone(w *work) error {
+	return p.explainWrite(w.Table, cmp.Or(p.begin(), p.applyTo(w)))
 }
 
 func (p *part) applyTo(w *work) error {
-	sampled, err := p.touch(w.Table, w.encoder)
+	err := p.checkUnclear(w)
 	if err == nil {
-		err = p.checkUnclear(w)
-	}
-	if err == nil {
-		err = p.delete(w.encoder, w.deletes)
+		err = p.makeWay(w)
 	}
 	if err == nil {
 		err = p.endWaits(w.puts)
@@ -165,30 +125,18 @@ func (p *part) applyTo(w *work) error {
 		p.mu.leftOut.Remove(w.puts[i].Key)
 	}
 	p.mu.Unlock()
-	how, puts := Load, w.puts[:0]
 	for _, next := range w.puts {
 		if next.misfit != nil && !p.outgrows(w, []put{next}, next.misfit) {
 			if err := p.leaveOut(w, next, next.misfit); err != nil {
 				return err
 			}
 		}
-		if next.text != nil {
-			puts = append(puts, next)
-		}
-		if len(next.PreviousValue) > 0 {
-			how = Upsert
-		}
 	}
-	if w.replays || p.skipped || p.progress.Stale[w.Serial] {
-		how = Upsert
-	}
-	if how == Load && len(puts) > 0 {
+	puts := slices.DeleteFunc(w.puts, func(next put) bool { return next.text == nil })
+	if p.mayLoad(w) && len(puts) > 0 {
 		if err := p.write(w, puts, Load); faultOf(err) < InRow {
 			return err
 		}
-	}
-	if err := p.overwrite(w, puts, sampled); err != nil {
-		return err
 	}
 	if w.replays && w.constrained && !p.progress.Stale[w.Serial] {
 		return p.replay(w, puts)
@@ -228,13 +176,6 @@ func (p *part) upsert(w *work, puts []put) error {
 // deletedAtOnce bounds the memory that a server takes to parse the statement.
 const deletedAtOnce = 2000
 
-func (p *part) delete(e *encoder, keys [][]string) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	return p.shrink(e.Table, func() error { return p.deleteByKey(e.Table, keys) })
-}
-
 func (p *part) deleteByKey(t *Table, keys [][]string) error {
 	for some := range slices.Chunk(keys, deletedAtOnce) {
 		if err := inPackets(some, func(some [][]string) error { return p.exec(p.conn.DeleteByKey(t, some)) }); err != nil {
@@ -245,11 +186,7 @@ func (p *part) deleteByKey(t *Table, keys [][]string) error {
 }
 
 func (p *part) write(w *work, puts []put, how WriteMode) error {
-	rows := make([][]byte, len(puts))
-	for i := range puts {
-		rows[i] = puts[i].text
-	}
-	if err := p.conn.Write(w.Table, rows, how); err != nil || !p.progress.Stale[w.Serial] {
+	if err := p.conn.Write(w.Table, textsOf(puts), how); err != nil || !p.progress.Stale[w.Serial] {
 		return err
 	}
 	return p.unmark(w.encoder, puts)
@@ -274,29 +211,29 @@ func (p *part) leaveOut(w *work, refused put, reason error) error {
 // deleteFormer is for rows that are not written. The table must show no value that the source has replaced.
 func (p *part) deleteFormer(w *work, unwritten ...put) error {
 	var d decoded
-	var keys [][]string
+	deleting, finder := &work{encoder: w.encoder}, newSampleFinder(p.conn, w.encoder, p.written[w.Table])
 	for _, next := range unwritten {
 		if err := w.decode(&d, next.Key, next.Value); err != nil {
 			return err
 		}
 		if w.checkKey(&d) == nil {
-			keys = w.appendTuple(keys, &d, w.identity)
+			deleting.delete(next.Key, &d, finder)
 		}
 	}
-	return p.delete(w.encoder, keys)
+	return p.makeWay(deleting)
 }
 
 // checkUnclear stops at a change to a row that the sink would have left out, and did not. It dates from before
 // an adoption or an upgrade, and a row that the server has under its key may be that one or another.
 func (p *part) checkUnclear(w *work) error {
-	for key, tuples := range w.unclear {
+	for _, unclear := range w.unclear {
 		p.mu.Lock()
-		absent := p.mu.leftOut.Has([]byte(key)) || p.mu.leftOut.Unlisted
+		absent := p.mu.leftOut.Has([]byte(unclear.key)) || p.mu.leftOut.Unlisted
 		p.mu.Unlock()
 		if absent {
 			continue
 		}
-		switch rows, err := Query(p.conn, "SELECT 1 FROM "+w.SQL(p.conn)+" WHERE "+p.conn.In(w.KeyColumns(), tuples, Identical)); {
+		switch rows, err := Query(p.conn, "SELECT 1 FROM "+w.SQL(p.conn)+" WHERE "+p.conn.In(w.KeyColumns(), unclear.tuples, Identical)); {
 		case err != nil:
 			return err
 		case len(rows) > 0:

@@ -24,12 +24,18 @@ type Conn interface {
 	Exec(statement string) (int64, error)
 	// Write stores all of some rows from AppendRow, or else none. The transaction can go on after a Refusal.
 	Write(t *Table, rows [][]byte, how WriteMode) error
-	// Lock takes a lock for as long as the session lasts. It ends a session that has it, once confirm agrees.
+	// ScanAll sends statements as one request, which stops at an error. It numbers the queries among them from 0.
+	ScanAll(statements []string, visit func(query int, cells [][]byte)) error
+	// Lock takes a lock for as long as the session lasts. It ends a session that has it, once confirm agrees,
+	// but first lets that finish a Redefine.
 	Lock(name string, confirm func() error) error
 	// Fingerprint changes whenever a statement that commits by itself creates, alters or drops a table. It is empty if there is none.
 	Fingerprint(Name) (string, error)
 	// Glance reports whether a query has a row. It needs a transaction, which can go on if it gives up after a moment.
 	Glance(query string) (found, answered bool, _ error)
+	// Redefine runs DDL within a transaction. If it waits so long for a lock, it gives way and returns what is left to run.
+	// Where a lost connection would undo the DDL, it sends record along, if there is one, and the server commits both by itself.
+	Redefine(statements, record []string, patience time.Duration) (left []string, _ error)
 	// RenewGuard keeps every snapshot that is now open from reading a watermark. It reports
 	// false if it has waited so long for the transactions that have read one. None of its own may be open.
 	RenewGuard(patience time.Duration) (bool, error)
@@ -154,6 +160,10 @@ type Dialect interface {
 	// DeleteByKey returns a statement that deletes and locks only the rows whose keys are Identical to one of some tuples.
 	// Each ends with its values for the table's Spellings.
 	DeleteByKey(t *Table, tuples [][]string) string
+	// Counted returns statements that run a DELETE, of which the last has a row if that has deleted any.
+	Counted(statement string) []string
+	// Upsert returns the statement that Write would run for some rows, or nothing if they need more than that.
+	Upsert(t *Table, rows [][]byte) []string
 	// LimitLockWaits returns a statement after which the session waits for no lock for over a second.
 	LimitLockWaits() string
 	// Digest returns an expression that makes 32 hex digits of a row's key. A widening does not change them.

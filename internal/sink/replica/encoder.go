@@ -21,9 +21,8 @@ type encoder struct {
 	spelled, identity []int
 	// contested has the columns whose old value another row may need, so that a change to one must delete the row first.
 	contested []int
-	// constrained says that rows with different keys in the store can collide at the server. All then go through one part.
+	// constrained says that rows with different keys in the store can collide at the server.
 	constrained bool
-	part        int
 	// byRowID says that its key is the sink's own.
 	byRowID bool
 }

@@ -32,8 +32,8 @@ func (w *writer) awaitComparisons() error {
 		if rows, err := Query(w.conn, w.conn.Shared(comparisonLock(w.turn.ID))); err != nil || len(rows) == 0 {
 			return err
 		}
-		if w.turn.Report(errCompared); !wait.Sleep(w.ctx, renewInterval) {
-			return context.Cause(w.ctx)
+		if err := w.rest(renewInterval, errCompared); err != nil {
+			return err
 		}
 	}
 }

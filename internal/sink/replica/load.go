@@ -27,6 +27,5 @@ func (w *writer) endLoads() error {
 		w.due[id] = true
 	}
 	clear(w.loading)
-	clear(w.encoders)
 	return w.settle()
 }

@@ -1,44 +1,26 @@
 package replica
 
 import (
-	"context"
-	"fmt"
-	"hash/crc32"
-	"sync"
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
 
-	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
-	"github.com/fairfeed/fairfeed/internal/base/scratch"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
-const (
-	// chunkBytes of changes make a few statements.
-	chunkBytes = 1 << 20
-	// queuedChunks keep the server busy while the next is decoded.
-	queuedChunks = 1
-)
-
-// part is one session, and the changes on their way to it.
+// part is one session. It belongs to the job that is running, or to the writer while none is.
 type part struct {
 	*writer
-	number     int
-	jobs       chan func() error
-	unfinished sync.WaitGroup
+	number int
+	jobs   chan job
 
-	// chunk has encoded changes. Those from the offset open on committed at lastTS, and more of them may come.
-	chunk  []byte
-	open   int
-	lastTS uint64
-	// spill has the changes of lastTS whose old rows have been deleted, and whose new rows wait until all have.
-	spill   *scratch.File
-	spilled []scratch.Extent
-
-	// The rest belongs to the job that is running, if any.
 	conn          Conn
 	inTransaction bool
 	// impatient says that its waits for locks are limited.
 	impatient bool
+	// request, unless nil, collects the statements of exec and ask.
+	request *request
 	// touched has the tables that it has written to. Others had deleted rows from those in emptied.
 	touched map[*Table]bool
 	emptied []*Table
@@ -48,113 +30,52 @@ type part struct {
 	heirs map[*Table][]string
 }
 
+type job func(*part) error
+
+// request is statements that cost one round trip together. readers has one for each query among them.
+type request struct {
+	statements []string
+	readers    []func(rows [][][]byte)
+}
+
 func (w *writer) startPart(number int, conn Conn) *part {
 	p := &part{
-		writer: w, number: number, conn: conn, jobs: make(chan func() error, queuedChunks),
+		writer: w, number: number, conn: conn, jobs: make(chan job, 1),
 		touched: map[*Table]bool{}, spent: map[int64][]string{}, heirs: map[*Table][]string{},
 	}
 	w.running.Go(func() {
-		for job := range p.jobs {
+		for work := p.nextJob(); work != nil; work = p.nextJob() {
 			if w.ctx.Err() == nil {
-				if err := contain.Run(job); err != nil {
+				if err := contain.Run(func() error { return work(p) }); err != nil {
 					w.fail(err)
 				}
 			}
-			p.unfinished.Done()
+			w.unfinished.Done()
 		}
 	})
 	return p
 }
 
-func (p *part) start(job func() error) {
-	p.unfinished.Add(1)
-	p.jobs <- job
+// nextJob prefers one that no other part can take. It returns nil once the writer is closed.
+func (p *part) nextJob() (next job) {
+	if len(p.jobs) > 0 {
+		return <-p.jobs
+	}
+	select {
+	case next = <-p.jobs:
+	case next = <-p.sharedJobs:
+	}
+	return next
 }
 
-// partOf keeps the rows that could wait for each other's locks in one part. Its answer changes only at a flush.
-func (w *writer) partOf(e *encoder, key []byte) *part {
-	switch {
-	case !w.sharing || w.progress.Stale[e.Serial]:
-		return w.lead
-	case e.constrained:
-		return w.parts[e.part]
+// start queues a job for a part, or with nil for the first that is free.
+func (w *writer) start(p *part, work job) {
+	w.unfinished.Add(1)
+	if p == nil {
+		w.sharedJobs <- work
+	} else {
+		p.jobs <- work
 	}
-	// Without its last byte, so that neighbours share a part as they share a page.
-	return w.parts[crc32.ChecksumIEEE(key[:len(key)-1])%uint32(len(w.parts))]
-}
-
-// add ends a chunk between two transactions if it can. Only there are a table's unique values sure to be unique.
-func (p *part) add(c *change.Change) error {
-	if c.CommitTS != p.lastTS || c.Op == fairfeedv1.Change_SNAPSHOT {
-		if p.spill != nil {
-			if err := p.sendAll(); err != nil {
-				return err
-			}
-		}
-		p.open, p.lastTS = len(p.chunk), c.CommitTS
-	}
-	var err error
-	if full := p.chunk; len(full) >= chunkBytes {
-		p.chunk = make([]byte, 0, chunkBytes+chunkBytes/8)
-		if p.open > 0 {
-			p.chunk, err = append(p.chunk, full[p.open:]...), p.send(full[:p.open], whole)
-		} else {
-			err = p.send(full, beginning)
-		}
-		p.open = 0
-	}
-	p.chunk = change.Append(p.chunk, c)
-	return err
-}
-
-// sendAll comes at the end of a transaction.
-func (p *part) sendAll() error {
-	defer p.dropSpill()
-	err := p.send(p.chunk, whole)
-	p.chunk, p.open = nil, 0
-	for i := 0; err == nil && i < len(p.spilled); i++ {
-		var chunk []byte
-		if chunk, err = p.spill.Read(nil, p.spilled[i]); err == nil {
-			err = p.send(chunk, remainder)
-		}
-	}
-	return err
-}
-
-// send decodes a chunk, and has it written after the earlier ones.
-func (p *part) send(chunk []byte, kind chunkKind) error {
-	all, postponed, err := p.prepare(chunk, kind)
-	if err != nil {
-		return err
-	}
-	if err := p.postpone(postponed); err != nil {
-		return fmt.Errorf("a large transaction cannot be kept in --data-dir, within --disk-limit: %w", err)
-	}
-	if len(all) > 0 {
-		p.start(func() error { return p.apply(all) })
-	}
-	return context.Cause(p.ctx)
-}
-
-func (p *part) postpone(changes []byte) (err error) {
-	if len(changes) == 0 {
-		return nil
-	}
-	if p.spill == nil {
-		if p.spill, err = p.turn.Disk.Create(); err != nil {
-			return err
-		}
-	}
-	extent, err := p.spill.Append(changes)
-	p.spilled = append(p.spilled, extent)
-	return err
-}
-
-func (p *part) dropSpill() {
-	if p.spill != nil {
-		p.spill.Remove()
-	}
-	p.spill, p.spilled = nil, nil
 }
 
 func (p *part) begin() error {
@@ -167,10 +88,72 @@ func (p *part) begin() error {
 
 // exec runs statements within the part's transaction.
 func (p *part) exec(statements ...string) error {
+	if p.request != nil {
+		p.request.statements = append(p.request.statements, statements...)
+		return nil
+	}
 	if err := p.begin(); err != nil {
 		return err
 	}
 	return execAll(p.conn, statements...)
+}
+
+// ask is exec for statements of which the last is a query. Within together, read is called only later, if at all.
+func (p *part) ask(read func(rows [][][]byte), statements ...string) error {
+	if p.request == nil {
+		return p.send(&request{statements, []func([][][]byte){read}})
+	}
+	p.request.readers = append(p.request.readers, read)
+	return p.exec(statements...)
+}
+
+func (p *part) send(r *request) error {
+	if err := p.begin(); err != nil {
+		return err
+	}
+	answers := make([][][][]byte, len(r.readers))
+	err := p.conn.ScanAll(r.statements, func(query int, cells [][]byte) {
+		cells = slices.Clone(cells)
+		for i := range cells {
+			cells[i] = bytes.Clone(cells[i])
+		}
+		answers[query] = append(answers[query], cells)
+	})
+	for i := 0; i < len(answers) && err == nil; i++ {
+		r.readers[i](answers[i])
+	}
+	return err
+}
+
+// together sends as one request all that quick asks for some items. If the server refuses anything, it undoes
+// that, and careful takes each item in turn. Its statements then run one by one, and so their errors have a place.
+func together[T any](p *part, items []T, quick, careful func(T) error) (err error) {
+	const mostItems = 500
+	for some := range slices.Chunk(items, mostItems) {
+		r := &request{statements: []string{"SAVEPOINT together"}}
+		p.request = r
+		for _, item := range some {
+			err = cmp.Or(err, quick(item))
+		}
+		if p.request = nil; err == nil && len(r.statements) > 1 {
+			r.statements = append(r.statements, "RELEASE SAVEPOINT together")
+			err = p.send(r)
+		}
+		if faultOf(err) != Passing {
+			if unsent := errors.Is(err, ErrOversized); unsent {
+				err = nil
+			} else {
+				err = p.exec("ROLLBACK TO SAVEPOINT together", "RELEASE SAVEPOINT together")
+			}
+			for i := 0; i < len(some) && err == nil; i++ {
+				err = careful(some[i])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *part) checkCascades() error {

@@ -123,8 +123,9 @@ type progress struct {
 	Position            []byte
 	ResumeTS, Watermark uint64
 	// AheadTS is how far some rows or definitions may have come. The replica is not whole until its stream is there too.
-	AheadTS uint64   `json:",omitempty"`
-	LeftOut [][]byte `json:",omitempty"`
+	AheadTS   uint64    `json:",omitempty"`
+	HeadStart headStart `json:",omitzero"`
+	LeftOut   [][]byte  `json:",omitempty"`
 	// Adopted is the generation in which the tables are whole with no snapshot, because they were all adopted.
 	Adopted uint64  `json:",omitempty"`
 	Intent  *intent `json:",omitempty"`

@@ -22,7 +22,9 @@ func (p *part) evict(w *work, puts []put) (evicted bool, err error) {
 		}
 		return nil
 	}
-	err = p.shrink(w.Table, func() error { return inPackets(puts, send) })
+	if err = p.release(w.Table); err == nil {
+		err = inPackets(puts, send)
+	}
 	return evicted, err
 }
 

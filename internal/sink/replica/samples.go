@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 )
 
 // The sink notices that somebody has emptied a table by looking for rows that it knows to be there. Any row will do until it
@@ -74,84 +73,69 @@ func hasRows(conn Conn, name Name, samples ...string) (bool, error) {
 	return len(rows) > 0, err
 }
 
-// pickSamples adds to those that a table has. It passes over a row that its key's text does not find, as a float's may not.
-func pickSamples(conn Conn, t *Table, picked []string) ([]string, error) {
+// candidates asks for the rows at a table's ends, and gives add a condition for each.
+func (p *part) candidates(t *Table, add func(sample string)) (err error) {
 	key, ordered := t.KeyColumns(), t.sortedColumns()
-	for i := 0; i < len(sampledEnds) && len(picked) < len(sampledEnds); i++ {
+	for i, direction := range sampledEnds {
 		end := fmt.Sprint(" LIMIT 1 OFFSET ", i)
 		if len(ordered) > 0 {
-			end = " ORDER BY " + Join(ordered, func(c Column) string { return "t." + conn.Quote(c.Name) + sampledEnds[i] }) + " LIMIT 1"
+			end = " ORDER BY " + Join(ordered, func(c Column) string { return "t." + p.conn.Quote(c.Name) + direction }) + " LIMIT 1"
 		}
-		rows, err := Query(conn, "SELECT "+Join(key, conn.Literal)+" FROM "+t.SQL(conn)+" AS t"+end)
-		if err != nil || len(rows) == 0 {
-			return picked, err
-		}
-		for place, c := range key {
-			rows[0][place] = conn.Quote(c.Name) + " = " + cmp.Or(rows[0][place], "NULL")
-		}
-		if sample := strings.Join(rows[0], " AND "); !slices.Contains(picked, sample) {
-			if found, err := hasRows(conn, t.Name, sample); err != nil {
-				return nil, err
-			} else if found {
-				picked = append(picked, sample)
+		err = cmp.Or(err, p.ask(func(rows [][][]byte) {
+			for _, cells := range rows {
+				terms := make([]string, len(key))
+				for place, c := range key {
+					terms[place] = p.conn.Quote(c.Name) + " = " + cmp.Or(string(cells[place]), "NULL")
+				}
+				add(strings.Join(terms, " AND "))
 			}
-		}
+		}, "SELECT "+Join(key, p.conn.Literal)+" FROM "+t.SQL(p.conn)+" AS t"+end))
 	}
-	return picked, nil
+	return err
 }
 
 // samplesOf returns those that the part should see.
-func (p *part) samplesOf(t *Table) []string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return without(p.progress.Samples[t.ID], p.spent[t.ID])
-}
+func (p *part) samplesOf(t *Table) []string { return without(p.progress.Samples[t.ID], p.spent[t.ID]) }
 
-// sampleKeys has the key of each sample, as a keyNamer gives it.
-type sampleKeys map[string]string
-
-// touch comes before a part writes to a table. The first to do so looks for all, or it might pick a row that another has deleted.
-// It needs no encoder after releaseAll.
-func (p *part) touch(t *Table, e *encoder) (sampleKeys, error) {
-	p.touched[t] = true
-	p.mu.Lock()
-	if p.mu.looks[t] == nil {
-		p.mu.looks[t] = sync.OnceValues(func() (sampleKeys, error) { return p.look(t, e) })
+// look comes before any part writes to some tables, and finds their samples. The lead then has a lock
+// on each, so that nobody truncates it until the commit. A row that its key's text does not find, as a float's may not, is no sample.
+func (w *writer) look(tables []*encoder) error {
+	picked := map[*Table][]string{}
+	pick := func(e *encoder) error {
+		if picked[e.Table] = slices.Clone(w.progress.Samples[e.ID]); !w.progress.Filled[e.ID] || len(picked[e.Table]) >= len(sampledEnds) {
+			return nil
+		}
+		return w.explainWrite(e.Table, w.lead.candidates(e.Table, func(sample string) {
+			if some := picked[e.Table]; len(some) < len(sampledEnds) && !slices.Contains(some, sample) {
+				picked[e.Table] = append(some, sample)
+			}
+		}))
 	}
-	look := p.mu.looks[t]
-	p.mu.Unlock()
-	return look()
-}
-
-// look takes a lock, so that nobody truncates the table until the commit.
-func (p *part) look(t *Table, e *encoder) (sampleKeys, error) {
-	if !p.progress.Filled[t.ID] {
-		return nil, nil
+	find := func(e *encoder) error {
+		finder := newSampleFinder(w.conn, e, sampleKeys{})
+		return w.explainWrite(e.Table, w.lead.ask(func(rows [][][]byte) {
+			found := finder.read(picked[e.Table], rows)
+			if w.progress.Filled[e.ID] && (len(rows) == 0 || len(without(w.progress.Samples[e.ID], found)) > 0) {
+				w.lead.emptied = append(w.lead.emptied, e.Table)
+			}
+			if w.written[e.Table] = finder.keys; len(found) > 0 {
+				w.progress.Samples[e.ID] = found
+			}
+		}, finder.query(picked[e.Table])))
 	}
-	picked, err := pickSamples(p.conn, t, p.samplesOf(t))
-	if err != nil {
-		return nil, err
+	if err := together(w.lead, tables, pick, pick); err != nil {
+		return err
 	}
-	if len(picked) == 0 {
-		return nil, p.expect(t, findAll(p.conn, t.Name))
-	}
-	p.mu.Lock()
-	p.progress.Samples[t.ID] = picked
-	p.mu.Unlock()
-	found, err := newKeyNamer(p.conn, e).ofRows(picked)
-	if err == nil && len(found) < len(picked) {
-		p.emptied = append(p.emptied, t)
-	}
-	return found, err
+	return together(w.lead, tables, find, find)
 }
 
 // expect takes a table for emptied unless a query has a row.
 func (p *part) expect(t *Table, query string) error {
-	rows, err := Query(p.conn, query)
-	if err == nil && len(rows) == 0 {
-		p.emptied = append(p.emptied, t)
-	}
-	return err
+	return p.ask(func(rows [][][]byte) {
+		if len(rows) == 0 {
+			p.emptied = append(p.emptied, t)
+		}
+	}, query)
 }
 
 // lock waits for anybody who has deleted some samples and has yet to commit.
@@ -164,70 +148,50 @@ func (p *part) lock(t *Table, samples []string) error {
 	return nil
 }
 
-// release comes before the part deletes some samples.
-func (p *part) release(t *Table, samples []string) error {
+// release comes before the part deletes rows that it cannot name.
+func (p *part) release(t *Table) error {
+	samples := p.samplesOf(t)
 	p.spent[t.ID] = append(p.spent[t.ID], samples...)
 	return p.lock(t, samples)
 }
 
-// overwrite comes before the part writes rows, which would put back a sample that is gone. The other samples may be other parts' to lock.
-func (p *part) overwrite(w *work, puts []put, keys sampleKeys) error {
-	samples := p.samplesOf(w.Table)
-	if len(samples) == 0 {
-		return nil
-	}
-	var written []string
-	namer := newKeyNamer(p.conn, w.encoder)
-	for _, next := range puts {
-		key, err := namer.ofPut(next)
+// makeWay runs a work's deletes. It locks the samples that its puts overwrite, since those would put back one that is gone.
+func (p *part) makeWay(w *work) (err error) {
+	samples, spends := p.samplesOf(w.Table), false
+	for _, sample := range samples {
+		if tuple := w.spends[sample]; tuple != nil {
+			spends, err = true, p.spend(w.Table, sample, tuple)
+		} else if slices.Contains(w.rewritten, sample) {
+			err = p.lock(w.Table, []string{sample})
+		}
 		if err != nil {
 			return err
 		}
-		for _, sample := range samples {
-			if keys[sample] == string(key) {
-				written = append(written, sample)
-			}
-		}
 	}
-	return p.lock(w.Table, written)
-}
-
-// shrink runs deletes. If a sample is gone after them, undoing them for a moment tells whose doing that was.
-func (p *part) shrink(t *Table, deletes func() error) error {
-	var gone []string
-	if samples := p.samplesOf(t); len(samples) > 0 {
-		if err := p.exec("SAVEPOINT shrink"); err != nil {
-			return err
-		}
-		if err := deletes(); err != nil {
-			return err
-		}
-		rows, err := Query(p.conn, "SELECT "+Join(samples, func(sample string) string { return "(" + findAll(p.conn, t.Name, sample) + ")" }))
-		if err != nil {
-			return err
-		}
-		for i, found := range rows[0] {
-			if found == "" {
-				gone = append(gone, samples[i])
-			}
-		}
-		if len(gone) == 0 {
-			return p.exec("RELEASE SAVEPOINT shrink")
-		}
-		if err := p.exec("ROLLBACK TO SAVEPOINT shrink", "RELEASE SAVEPOINT shrink"); err != nil {
-			return err
-		}
+	if len(w.deletes) > 0 && len(samples) == 0 {
+		p.spent[w.ID] = append([]string{}, p.spent[w.ID]...)
 	}
-	err := p.release(t, gone)
-	if err == nil {
-		err = deletes()
-	}
-	if err != nil || len(gone) == 0 {
+	if err := p.deleteByKey(w.Table, w.deletes); err != nil || !spends {
 		return err
 	}
 	// After the commit, the ends of the table may be rows that a DELETE which now waits for this part would miss.
-	p.heirs[t], err = pickSamples(p.conn, t, p.samplesOf(t))
-	return err
+	return p.candidates(w.Table, func(heir string) { p.heirs[w.Table] = append(p.heirs[w.Table], heir) })
+}
+
+// spend deletes a row that has a sample's key. If that is spelled in another way, the sample stays.
+func (p *part) spend(t *Table, sample string, tuple []string) error {
+	var deleted bool
+	if err := p.ask(func(rows [][][]byte) { deleted = len(rows) > 0 }, p.conn.Counted(p.conn.DeleteByKey(t, [][]string{tuple}))...); err != nil {
+		return err
+	}
+	return p.ask(func(rows [][][]byte) {
+		if len(rows) > 0 {
+			return
+		}
+		if p.spent[t.ID] = append(p.spent[t.ID], sample); !deleted {
+			p.emptied = append(p.emptied, t)
+		}
+	}, findAll(p.conn, t.Name, sample))
 }
 
 // samplesLeft returns those that no part has deleted. The parts must be idle.
@@ -241,34 +205,44 @@ func (w *writer) samplesLeft(t *Table) []string {
 
 // replaceSamples comes before any part commits. It takes the heirs that are still there for every part.
 func (w *writer) replaceSamples() error {
+	heirs, gone := map[*Table][]string{}, map[*Table][]string{}
 	for _, p := range w.parts {
-		for t, heirs := range p.heirs {
-			for _, heir := range without(heirs, w.progress.Samples[t.ID]) {
-				stays := len(w.samplesLeft(t)) < len(sampledEnds)
-				for _, other := range w.parts {
-					if stays && other.touched[t] {
-						var err error
-						if stays, err = hasRows(other.conn, t.Name, heir); err != nil {
-							return err
-						}
+		for t, some := range p.heirs {
+			heirs[t] = append(heirs[t], without(some, w.progress.Samples[t.ID])...)
+		}
+	}
+	for _, p := range w.parts {
+		check := func(t *Table) (err error) {
+			for i := 0; i < len(heirs[t]) && p.touched[t] && err == nil; i++ {
+				err = p.ask(func(rows [][][]byte) {
+					if len(rows) == 0 {
+						gone[t] = append(gone[t], heirs[t][i])
 					}
-				}
-				if stays {
-					w.progress.Samples[t.ID] = append(w.progress.Samples[t.ID], heir)
-				}
+				}, findAll(p.conn, t.Name, heirs[t][i]))
+			}
+			return err
+		}
+		if err := together(p, slices.Collect(maps.Keys(heirs)), check, check); err != nil {
+			return err
+		}
+	}
+	for t := range heirs {
+		for _, heir := range without(heirs[t], gone[t]) {
+			if samples := w.progress.Samples[t.ID]; len(w.samplesLeft(t)) < len(sampledEnds) && !slices.Contains(samples, heir) {
+				w.progress.Samples[t.ID] = append(samples, heir)
 			}
 		}
 	}
 	return nil
 }
 
-// releaseAll comes before the lead, by itself, deletes too many rows to do so twice, or changes a table's key.
+// releaseAll comes before the lead, by itself, deletes rows that it cannot name, or changes a table's key.
 func (w *writer) releaseAll(t *Table) (err error) {
 	if err = w.lead.begin(); err == nil && w.progress.Filled[t.ID] {
 		err = w.lead.expect(t, findAll(w.conn, t.Name))
 	}
 	if err == nil {
-		err = w.lead.release(t, w.lead.samplesOf(t))
+		err = w.lead.release(t)
 	}
 	w.noteFindings()
 	return err
@@ -290,73 +264,67 @@ func (w *writer) noteEmptied(t *Table) {
 	w.progress.noteLack(t.PhysicalIDs)
 }
 
-// holdUnsampled comes before the other parts commit. The lead locks each table that may then be empty, until it has looked.
-func (w *writer) holdUnsampled() error {
-	for t := range w.mu.looks {
-		shrunk := slices.ContainsFunc(w.parts, func(p *part) bool {
-			_, deleted := p.spent[t.ID]
-			return deleted
-		})
-		if w.lead.touched[t] || len(w.samplesLeft(t)) > 0 || w.progress.Filled[t.ID] && !shrunk {
-			continue
-		}
-		if _, answered, err := w.lead.glanceAt("SELECT 1 FROM " + t.SQL(w.conn) + " LIMIT 0"); !answered {
-			return cmp.Or(err, fmt.Errorf("the sink gives way to another session, which waits to lock %s", t.Name))
-		}
-		if _, err := hasRows(w.conn, t.Name); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // noteFilled ends a flush's transaction. The other parts must have committed.
 func (w *writer) noteFilled() error {
 	w.noteFindings()
-	defer clear(w.mu.looks)
+	defer clear(w.written)
 	for _, p := range w.parts {
 		clear(p.touched)
 		clear(p.heirs)
 	}
-	for t := range w.mu.looks {
-		if !w.progress.Filled[t.ID] {
-			if err := w.glance(t); err != nil {
-				return err
-			}
+	look := func(t *Table) error {
+		if w.progress.Filled[t.ID] {
+			return nil
 		}
+		return w.lead.ask(func(rows [][][]byte) { w.noteGlance(t, len(rows) > 0) }, findAll(w.conn, t.Name))
+	}
+	if err := together(w.lead, slices.Collect(maps.Keys(w.written)), look, look); err != nil {
+		return err
 	}
 	if len(w.unglanced) == 0 {
 		w.unglanced = slices.Collect(maps.Keys(w.owned))
 	}
-	some := w.unglanced[:min(len(w.unglanced), glancedAtOnce)]
-	w.unglanced = w.unglanced[len(some):]
-	for _, id := range some {
-		if t := w.owned[id]; t != nil && !t.abandoned() && w.mu.looks[t] == nil && !w.missing[t.Serial] {
-			if err := w.glance(t); err != nil {
-				return err
-			}
+	var idle []*Table
+	for ; len(w.unglanced) > 0 && len(idle) < glancedAtOnce; w.unglanced = w.unglanced[1:] {
+		t := w.owned[w.unglanced[0]]
+		if _, written := w.written[t]; t != nil && !written && !t.abandoned() && !w.missing[t.Serial] {
+			idle = append(idle, t)
 		}
 	}
-	return nil
-}
-
-func (p *part) glanceAt(query string) (found, answered bool, _ error) {
-	if err := p.begin(); err != nil {
-		return false, false, err
-	}
-	return p.conn.Glance(query)
+	return w.glance(idle...)
 }
 
 // glance passes over a table that is locked. Its error only ends the attempt, and the next one finds out if the table is gone.
-func (w *writer) glance(t *Table) error {
-	filled, answered, err := w.lead.glanceAt(findAll(w.conn, t.Name, w.progress.Samples[t.ID]...))
+func (w *writer) glance(tables ...*Table) error {
+	if err := w.lead.begin(); err != nil || len(tables) == 0 {
+		return err
+	}
+	asKnown := "SELECT 1 FROM (SELECT 1) AS one WHERE TRUE"
+	for _, t := range tables {
+		if asKnown += " AND"; !w.progress.Filled[t.ID] {
+			asKnown += " NOT"
+		}
+		asKnown += " EXISTS (" + findAll(w.conn, t.Name, w.progress.Samples[t.ID]...) + ")"
+	}
+	unchanged, answered, err := w.conn.Glance(asKnown)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%s cannot be read: %w", t.Name, err)
-	case filled:
+		return fmt.Errorf("one of the replica's tables cannot be read: %w", err)
+	case unchanged:
+	case len(tables) > 1:
+		for i := 0; i < len(tables) && err == nil; i++ {
+			err = w.glance(tables[i])
+		}
+	case answered:
+		w.noteGlance(tables[0], !w.progress.Filled[tables[0].ID])
+	}
+	return err
+}
+
+func (w *writer) noteGlance(t *Table, filled bool) {
+	if filled {
 		w.progress.Filled[t.ID] = true
-	case answered && w.progress.Filled[t.ID]:
+	} else if w.progress.Filled[t.ID] {
 		w.noteEmptied(t)
 	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -24,6 +26,8 @@ type intent struct {
 
 	// misleads says that an earlier snapshot would see the step, since names and files are under none.
 	misleads bool
+	// redefines says that it only alters one table, which may take long.
+	redefines bool
 	// shrinks, unless nil, is a table from which it deletes rows.
 	shrinks *Table
 	// filling has statements that follow the others, and commit only with the record. filled then takes the place of Added.
@@ -40,6 +44,9 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 		w.progress.Intent = &it
 		w.countStep()
 	}
+	if len(statements) > 0 { // They may take away what the changes of a head start have written.
+		w.progress.HeadStart.RowsTS = 0
+	}
 	w.progress.AheadTS, w.progress.RewoundTS = max(w.progress.AheadTS, w.schemaTS), w.rewoundTS
 	if err = w.commitStep(); err == nil && len(it.Removed) > 0 && len(statements) > 0 {
 		err = w.awaitComparisons()
@@ -53,12 +60,14 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err = w.lead.exec(statements...); err == nil && it.shrinks != nil {
+	if err = w.runInTries(it, statements); err == nil && it.shrinks != nil {
 		err = w.conn.CheckCascades([]Name{it.shrinks.Name})
 	}
 	if faultOf(err) != Passing && execAll(w.conn, "ROLLBACK") == nil {
 		w.lead.inTransaction = false
-		_ = w.record(intent{}) // Otherwise the next owner does.
+		if failure := w.record(intent{}); errors.Is(failure, errDisplaced) { // After any other, the next owner does it.
+			return failure
+		}
 	}
 	if err != nil {
 		return err
@@ -80,41 +89,69 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 	return w.record(it)
 }
 
-// longestGuardWait is for readers whose transactions overlap. New readers queue behind each wait, so the first are short.
-const longestGuardWait = 32 * time.Second
+// longestLockWait is for readers whose transactions overlap. New readers queue behind each wait, so most are short.
+const longestLockWait = 32 * time.Second
 
 var errReadersStay = errors.New("a schema change waits for the transactions that have read fairfeed.replicas")
 
-// guardSnapshots returns once no snapshot that has a watermark can be used any more.
-func (w *writer) guardSnapshots() (err error) {
-	for patience := time.Second; !w.guarded && w.progress.Position != nil; patience = min(2*patience, longestGuardWait) {
-		if w.guarded, err = w.conn.RenewGuard(patience); err != nil || w.guarded {
-			return err
-		}
-		w.turn.Report(errReadersStay)
-		select {
-		case <-w.ctx.Done():
-			return context.Cause(w.ctx)
-		case <-time.After(patience):
+// runInTries waits for a table's lock for 1, 2, 1, 4, 1, 2, 1, 8 seconds and so on, and lets its readers in for longer after each try.
+func (w *writer) runInTries(it intent, statements []string) (err error) {
+	if it.Witness == (Name{}) && !it.misleads && (it.shrinks == nil || len(it.Removed) == 0) { // It has no DDL.
+		return w.lead.exec(statements...)
+	}
+	var record []string
+	if it.redefines { // The last statement fails if another subscription has adopted a table meanwhile.
+		mine := fmt.Sprintf("subscription_id = %d AND part = 0 AND session <> 0", w.turn.ID)
+		record = append(w.recording(it), "SELECT 1 / count(*) FROM (SELECT 1 FROM fairfeed.parts WHERE "+mine+" FOR UPDATE) AS mine")
+	}
+	err = w.lead.begin()
+	for try := 1; err == nil && len(statements) > 0; try++ {
+		patience := min(time.Duration(try&-try)*time.Second, longestLockWait)
+		if statements, err = w.conn.Redefine(statements, record, patience); err == nil && len(statements) > 0 {
+			err = w.rest(2*patience, fmt.Errorf("a schema change waits for the transactions that have used %s", cmp.Or(append(it.Removed, it.Witness)...)))
 		}
 	}
-	return nil
+	return err
+}
+
+func (w *writer) rest(pause time.Duration, why error) error {
+	w.turn.Report(why)
+	wait.Sleep(w.ctx, pause)
+	return context.Cause(w.ctx)
+}
+
+// guardSnapshots returns once no snapshot that has a watermark can be used any more.
+func (w *writer) guardSnapshots() (err error) {
+	for patience := time.Second; err == nil && !w.guarded && w.progress.Position != nil; patience = min(2*patience, longestLockWait) {
+		if w.guarded, err = w.conn.RenewGuard(patience); err == nil && !w.guarded {
+			err = w.rest(patience, errReadersStay)
+		}
+	}
+	return err
+}
+
+// recording returns the statements that bring fairfeed.owned_tables up to date.
+func (w *writer) recording(it intent) (statements []string) {
+	for _, name := range it.Removed {
+		statements = append(statements, "DELETE FROM fairfeed.owned_tables WHERE "+name.Condition(w.conn))
+	}
+	for _, t := range it.Added {
+		statements = append(statements, fmt.Sprintf("INSERT INTO fairfeed.owned_tables VALUES (%s, %s, %s, %d, %s)",
+			w.conn.Text(t.Database), w.conn.Text(t.Table), w.conn.Text(w.turn.Name), w.turn.ID, asJSON(w.conn, t)))
+	}
+	return statements
 }
 
 // record ends a step. Sessions have autocommit off in MySQL, so this is one transaction there too.
 func (w *writer) record(it intent) error {
-	var statements []string
 	for _, name := range it.Removed {
-		statements = append(statements, "DELETE FROM fairfeed.owned_tables WHERE "+name.Condition(w.conn))
 		delete(w.unmarked, name)
 	}
 	for _, t := range it.Added {
 		w.unmarked[t.Name] = true
 		delete(w.leftovers, t.Name)
-		statements = append(statements, fmt.Sprintf("INSERT INTO fairfeed.owned_tables VALUES (%s, %s, %s, %d, %s)",
-			w.conn.Text(t.Database), w.conn.Text(t.Table), w.conn.Text(w.turn.Name), w.turn.ID, asJSON(w.conn, t)))
 	}
-	if err := w.lead.exec(statements...); err != nil {
+	if err := w.lead.exec(w.recording(it)...); err != nil {
 		return err
 	}
 	if w.progress.Intent != nil && it.Witness != (Name{}) {

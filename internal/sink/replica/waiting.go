@@ -101,30 +101,25 @@ func (w *writer) writeWaiting() error {
 }
 
 func (w *writer) writeAgain(rows [][]string) error {
-	var chunk []byte
+	v := w.newWindow()
+	defer v.piles.Drop()
 	var digests []string
 	for _, r := range rows {
+		var c change.Change
 		encoded, err := base64.StdEncoding.DecodeString(r[1])
 		if err != nil {
 			return destination.Permanentf("fairfeed.waiting_rows cannot be read: %w; %s", err, w.reloadRemedy())
 		}
 		digests = append(digests, r[0])
-		if id, _, _ := row.SplitKey(change.Key(encoded)); w.sources[id] != nil {
-			if _, err := w.encoderOf(id); err != nil {
+		if id, _, _ := row.SplitKey(change.Key(encoded)); change.Next(encoded, &c) > 0 && w.sources[id] != nil {
+			if err := w.add(v, &c); err != nil {
 				return err
 			}
-			chunk = append(chunk, encoded...)
 		}
 	}
-	all, _, err := w.lead.prepare(chunk, whole)
-	if err == nil {
-		err = w.lead.forgetWaiting(digests)
-	}
-	if err != nil {
+	if err := w.lead.forgetWaiting(digests); err != nil {
 		return err
 	}
-	for _, work := range all {
-		work.replays, work.waited = false, true
-	}
-	return w.lead.apply(all)
+	w.noteFindings()
+	return w.send(v, sending{waited: true})
 }
