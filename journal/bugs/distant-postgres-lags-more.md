@@ -17,4 +17,6 @@
 The script begins to look 15 s after the move, when `9638e84` had passed its peak. That is why it saw only 10 s there.
 The claim's new statements look for progress to migrate, for lost marks and for waiting rows. The wait before it fits the [roll call](../roll-call.md) of a puller that has just started, and whose peer stops. With the peer left running, the wait was under a second and the peak 22 s.
 
-**Open,** as a cost of those guards. It has no expected failure, since that could only assert a speed. About a third of the round trips only prepare a statement, and could be saved.
+**Fix.** A statement whose result nobody needs now travels with the next, and only those that carry rows are prepared. A new owner's first commit takes 24 round trips in place of 62, and a later one 6 in place of 11. The script was not played again.
+
+**Test.** `TestANewOwnerCommitsWithin25RoundTrips`.

@@ -50,9 +50,7 @@ func TestANewOwnerCommitsWithin25RoundTrips(t *testing.T) {
 	network.Forward(listener, db.server.Address, proxy.Endpoint{}, func(net.Conn) proxy.Endpoint { return proxy.Endpoint{} })
 	table := db.parse(fmt.Sprintf("postgres://%s/%s?sslmode=disable&%s", listener.Addr(), db.name, asText))
 	sinktest.Must(t, commit(sinktest.Open(t, table, db.env, sinktest.Part(2)), 2, "a=2"))
-	var wrong error
 	if trips := listener.trips.Load(); trips > 25 {
-		wrong = fmt.Errorf("it took %d", trips)
+		t.Errorf("it took %d", trips)
 	}
-	testtool.KnownIssue(t, "distant-postgres-lags-more", wrong)
 }

@@ -88,19 +88,18 @@ func (w *writer) try(changes []*change.Change, forSnapshot statement) (*replica.
 
 // attempt runs work. If the server refuses a row, attempt undoes it all, and the transaction can go on.
 func (s *session) attempt(work func() error) (refused *replica.Refusal, _ error) {
-	if _, err := s.conn.Exec(s.ctx, "SAVEPOINT attempt"); err != nil {
+	if err := s.conn.send(s.ctx, "SAVEPOINT attempt"); err != nil {
 		return nil, err
 	}
-	err := work()
-	if fault := faultOf(err); fault != replica.Passing {
-		refused = &replica.Refusal{Err: withholdValues(err), Fault: fault}
-		_, err = s.conn.Exec(s.ctx, "ROLLBACK TO attempt")
-	}
-	if err == nil {
-		_, err = s.conn.Exec(s.ctx, "RELEASE attempt")
-	}
-	if err != nil {
+	switch err := work(); {
+	case faultOf(err) != replica.Passing:
+		refused = &replica.Refusal{Err: withholdValues(err), Fault: faultOf(err)}
+		if err := s.conn.send(s.ctx, "ROLLBACK TO attempt"); err != nil {
+			return nil, err
+		}
+	case err != nil:
 		return nil, err
 	}
+	s.conn.later("RELEASE attempt")
 	return refused, nil
 }

@@ -1,35 +1,29 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // claimLimits keep a process that freezes within a claim from holding up the others.
-const claimLimits = "SET LOCAL lock_timeout = '10s'; SET LOCAL idle_in_transaction_session_timeout = '5s'"
+const claimLimits = "SELECT set_config('lock_timeout', '10s', true), set_config('idle_in_transaction_session_timeout', '5s', true)"
 
 const adoptRemedy = "choose another table. With adopt=true in the URI, a snapshot would delete each of its rows that the store lacks"
 
 // beginAlone begins a transaction, of which only one is open for a table at a time. Any progress has the present format in it.
-func (p *postgres) beginAlone(ctx context.Context, conn *pgx.Conn) error {
-	if _, err := conn.Exec(ctx, "BEGIN; "+claimLimits); err != nil {
-		return err
-	}
-	if _, err := conn.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", p.table.view()); err != nil {
-		return err
-	}
+func (p *postgres) beginAlone(ctx context.Context, conn *link) error {
+	conn.later("BEGIN")
+	conn.later(claimLimits)
+	conn.later("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", p.table.view())
 	return p.table.migrate(ctx, conn, &p.migration)
 }
 
 // prepare begins a transaction in which the tables exist, have the right shape, and are source's or nobody's.
 // It returns the parts' progress, of which a table that is nobody's has none. A check has no catalog, and takes nothing.
-func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destination.Source, catalog *destination.Catalog) ([]progress, error) {
+func (p *postgres) prepare(ctx context.Context, conn *link, source destination.Source, catalog *destination.Catalog) ([]progress, error) {
 	if err := p.beginAlone(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -62,7 +56,7 @@ func (p *postgres) prepare(ctx context.Context, conn *pgx.Conn, source destinati
 }
 
 // checkOwnerIsGone passes an empty table for which the owner's progress does not vouch.
-func (t table) checkOwnerIsGone(ctx context.Context, conn *pgx.Conn, catalog destination.Catalog, owner progress, trusted bool) error {
+func (t table) checkOwnerIsGone(ctx context.Context, conn *link, catalog destination.Catalog, owner progress, trusted bool) error {
 	if hasRows, err := t.hasRows(ctx, conn); err != nil || !hasRows && !trusted {
 		return err
 	}
@@ -75,21 +69,19 @@ func (t table) checkOwnerIsGone(ctx context.Context, conn *pgx.Conn, catalog des
 	return catalog.CheckOwnerIsGone(ctx, destination.Source{Name: owner.Subscription, ID: owner.SubscriptionID}, writing, "it", "choose another table")
 }
 
-func (t table) agreesWithProgress(ctx context.Context, conn *pgx.Conn, found *shape) (bool, error) {
+func (t table) agreesWithProgress(ctx context.Context, conn *link, found *shape) (bool, error) {
 	if !found.Guarded {
 		if isCopy, err := t.guardCopy(ctx, conn); !isCopy || err != nil {
 			return false, err
 		}
 	}
-	lost, err := t.hasLostRows(ctx, conn)
-	if err == nil && !lost {
-		lost, err = t.hasLostMarks(ctx, conn)
-	}
+	var lost bool
+	err := conn.QueryRow(ctx, "SELECT "+t.lostRows()+" OR "+t.lostMarks()).Scan(&lost)
 	return !lost, err
 }
 
 // findOrCreate locks the table against being dropped, altered or truncated, and creates what is missing beside it.
-func (p *postgres) findOrCreate(ctx context.Context, conn *pgx.Conn) (*shape, error) {
+func (p *postgres) findOrCreate(ctx context.Context, conn *link) (*shape, error) {
 	found, err := p.table.inspect(ctx, conn)
 	if err == nil && found == nil && p.createTable {
 		_, err = conn.Exec(ctx, p.table.createStatement())
@@ -106,24 +98,25 @@ func (p *postgres) findOrCreate(ctx context.Context, conn *pgx.Conn) (*shape, er
 }
 
 // createCompanions creates whichever of the progress, the marks and the view are missing.
-func (t table) createCompanions(ctx context.Context, conn *pgx.Conn) error {
-	for name, create := range map[string]string{t.progress(): createProgress + "; " + addColumns, t.marks(): createMarks} {
-		exists, err := relationExists(ctx, conn, name)
-		if err == nil && !exists {
-			_, err = conn.Exec(ctx, fmt.Sprintf(create, name))
-		}
-		if err != nil {
-			return err
-		}
+func (t table) createCompanions(ctx context.Context, conn *link) error {
+	var progress, marks, view bool
+	err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NULL, to_regclass($2) IS NULL, to_regclass($3) IS NULL",
+		t.progress(), t.marks(), t.view()).Scan(&progress, &marks, &view)
+	if progress {
+		conn.later(fmt.Sprintf(createProgress, t.progress()))
+		conn.later(fmt.Sprintf(addColumns, t.progress()))
 	}
-	if exists, err := relationExists(ctx, conn, t.view()); exists || err != nil {
+	if marks {
+		conn.later(fmt.Sprintf(createMarks, t.marks()))
+	}
+	if err != nil || !view {
 		return err
 	}
 	return t.createView(ctx, conn)
 }
 
 // adopt takes a table for which no progress of this subscription vouches. It must be empty, unless the URI says that its rows may go.
-func (p *postgres) adopt(ctx context.Context, conn *pgx.Conn) error {
+func (p *postgres) adopt(ctx context.Context, conn *link) error {
 	t := p.table
 	if err := t.guard(ctx, conn); err != nil {
 		return err
@@ -142,14 +135,16 @@ func (p *postgres) adopt(ctx context.Context, conn *pgx.Conn) error {
 
 // displace prepares for claim. It withdraws the watermarks of a table that is no longer the sink's, and
 // ends the connections of the former owners, since one that is frozen would hold its locks for ever.
-func (t table) displace(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
-	if exists, err := relationExists(ctx, conn, t.progress()); err != nil || !exists {
+func (t table) displace(ctx context.Context, conn *link, part destination.Part) error {
+	var exists, withdrawn bool
+	if err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", t.progress()).Scan(&exists); err != nil || !exists {
 		return err
 	}
-	withdrawn, err := conn.Exec(ctx, "UPDATE "+t.progress()+` SET watermark = NULL WHERE kept_table IS DISTINCT FROM to_regclass($1)
+	err := conn.QueryRow(ctx, "WITH withdrawn AS (UPDATE "+t.progress()+` SET watermark = NULL WHERE kept_table IS DISTINCT FROM to_regclass($1)
 		OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = kept_table AND tgname = $2 AND tgenabled IN ('O', 'A'))
-		OR EXISTS (SELECT FROM pg_inherits WHERE kept_table::oid IN (inhrelid, inhparent))`, t.rows(), t.name+viewSuffix)
-	if err == nil && withdrawn.RowsAffected() > 0 {
+		OR EXISTS (SELECT FROM pg_inherits WHERE kept_table::oid IN (inhrelid, inhparent)) RETURNING 1)
+		SELECT EXISTS (TABLE withdrawn)`, t.rows(), t.name+viewSuffix).Scan(&withdrawn)
+	if withdrawn {
 		err = t.forgetHome(ctx, conn)
 	}
 	if err != nil {
@@ -169,20 +164,18 @@ func (t table) displace(ctx context.Context, conn *pgx.Conn, part destination.Pa
 	if err := part.Confirm(ctx); err != nil {
 		return err
 	}
-	_, err = conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	conn.later(`SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 		WHERE application_name = ANY ($1) AND datname = current_database() AND usename = session_user`, former)
-	return err
+	return nil
 }
 
 // makeWay commits what must last even if the claim is then refused.
-func (p *postgres) makeWay(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
+func (p *postgres) makeWay(ctx context.Context, conn *link, part destination.Part) error {
 	t := p.table
 	if err := p.beginAlone(ctx, conn); err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, "COMMIT"); err != nil {
-		return err
-	}
+	conn.later("COMMIT")
 	if err := t.displace(ctx, conn, part); err != nil {
 		return err
 	}
@@ -200,7 +193,9 @@ func (w *writer) claim() error {
 		err = t.carryGaps(ctx, conn, func() error { return t.divide(ctx, conn, part) })
 	}
 	if err == nil {
-		err = cmp.Or(t.noteHome(ctx, conn, part.Number), t.letOwnerTruncate(ctx, conn), t.noteSession(ctx, conn, part))
+		// That also records that the table is guarded.
+		conn.later("UPDATE "+t.progress()+" SET home = "+presentHome+", session = $3 WHERE part = $2", t.rows(), part.Number, part.Session)
+		err = t.letOwnerTruncate(ctx, conn)
 	}
 	if err == nil {
 		w.found, err = t.readProgress(ctx, conn)
@@ -225,8 +220,7 @@ func (w *writer) claim() error {
 	if err := part.Confirm(ctx); err != nil {
 		return err
 	}
-	_, err = conn.Exec(ctx, "COMMIT")
-	return err
+	return conn.send(ctx, "COMMIT")
 }
 
 // markAdopted takes every row for stale, in all parts. None goes before its part has had a snapshot.
@@ -234,5 +228,6 @@ func (w *writer) markAdopted() error {
 	if err := w.table.eachKey(w.ctx, w.conn, keys.Everything, func(all [][]byte) error { return w.mark(all, false) }); err != nil {
 		return err
 	}
-	return w.table.writeGaps(w.ctx, w.conn, w.part.Number, w.gaps.stored(), 0, nil)
+	w.table.writeGaps(w.conn, w.part.Number, w.gaps.stored(), 0, nil)
+	return nil
 }

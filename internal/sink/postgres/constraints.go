@@ -37,9 +37,8 @@ const ownColumnsQuery = `
 
 // staleRivals returns the keys of the stale rows beside which one of changes cannot be stored. The server's errors do not name them.
 // It misses those that clash only in a column that a trigger or a function fills.
-func (t table) staleRivals(ctx context.Context, conn *pgx.Conn, changes []*change.Change) ([][]byte, error) {
-	result, _ := conn.Query(ctx, exclusionsQuery, t.rows())
-	exclusions, err := pgx.CollectRows(result, pgx.RowToStructByPos[exclusion])
+func (t table) staleRivals(ctx context.Context, conn *link, changes []*change.Change) ([][]byte, error) {
+	exclusions, err := read[exclusion](ctx, conn, exclusionsQuery, t.rows())
 	if err != nil || len(exclusions) == 0 {
 		return nil, err
 	}
@@ -52,13 +51,11 @@ func (t table) staleRivals(ctx context.Context, conn *pgx.Conn, changes []*chang
 	for _, e := range exclusions {
 		searches = append(searches, e.search(t, fmt.Sprintf("(SELECT *%s FROM (%s) AS given) AS given", ownColumns, given)))
 	}
-	result, _ = conn.Query(ctx, strings.Join(searches, " UNION ALL "), args...)
-	rivals, err := pgx.CollectRows(result, pgx.RowTo[[]byte])
+	rivals, err := collect(ctx, conn, pgx.RowTo[[]byte], strings.Join(searches, " UNION ALL "), args...)
 	if err != nil {
 		return nil, err
 	}
-	result, _ = conn.Query(ctx, "SELECT key FROM "+t.marks()+" WHERE key = ANY ($1::bytea[])", rivals)
-	return pgx.CollectRows(result, pgx.RowTo[[]byte])
+	return collect(ctx, conn, pgx.RowTo[[]byte], "SELECT key FROM "+t.marks()+" WHERE key = ANY ($1::bytea[])", rivals)
 }
 
 // search returns a query for the keys of t's rows that clash with those of given.
@@ -74,7 +71,7 @@ func (e exclusion) search(t table, given string) string {
 
 // checkAtOnce has the transaction check the deferred constraints after each statement, so that a failure can be traced to a row.
 // Constraint triggers stay deferred, since no single row need satisfy one.
-func (t table) checkAtOnce(ctx context.Context, conn *pgx.Conn) error {
+func (t table) checkAtOnce(ctx context.Context, conn *link) error {
 	var names string
 	err := conn.QueryRow(ctx, `SELECT coalesce(string_agg(format('%s.%I', connamespace::regnamespace, conname), ', '), '') FROM pg_constraint
 		WHERE to_regclass($1) IN (conrelid, confrelid) AND condeferred AND contype <> 't' AND has_schema_privilege(connamespace, 'USAGE')`, t.rows()).Scan(&names)

@@ -5,8 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"github.com/jackc/pgx/v5"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/jsontext"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
@@ -33,12 +31,12 @@ func (p *postgres) Freeze(ctx context.Context, env destination.Environment, sour
 	f := &frozen{table: p.table}
 	err = s.watch(func() error {
 		// The lock precedes the snapshot, to which a table that was rewritten in between would look empty.
-		if _, err := s.conn.Exec(s.ctx, beginFrozen(replica.LeaseTerm)+"; SET LOCAL bytea_output = 'hex'; LOCK TABLE "+p.table.rows()+" IN ACCESS SHARE MODE"); err != nil {
+		if _, err := s.conn.Exec(s.ctx, beginFrozen(replica.LeaseTerm)+"; LOCK TABLE "+p.table.rows()+" IN ACCESS SHARE MODE"); err != nil {
 			return err
 		}
-		result, _ := s.conn.Query(s.ctx, "SELECT position, resume_ts, coalesce(watermark, partial_watermark, 0) FROM "+p.table.progress()+
-			" WHERE kept_table = to_regclass($1) AND subscription_id = $2 ORDER BY part", p.table.rows(), source.ID)
-		if f.checkpoints, err = pgx.CollectRows(result, pgx.RowToStructByPos[destination.Checkpoint]); err != nil {
+		f.checkpoints, err = read[destination.Checkpoint](s.ctx, s.conn, "SELECT position, resume_ts, coalesce(watermark, partial_watermark, 0) FROM "+
+			p.table.progress()+" WHERE kept_table = to_regclass($1) AND subscription_id = $2 ORDER BY part", p.table.rows(), source.ID)
+		if err != nil {
 			return err
 		}
 		return s.conn.QueryRow(s.ctx, "SELECT ARRAY(SELECT unnest(left_out) FROM "+p.table.progress()+")").Scan(&f.leftOut)

@@ -19,7 +19,7 @@ import (
 // A lock's time limit lets in the readers who queue behind a schema change.
 // Only some users may switch foreign keys off. CheckCascades covers the others.
 const replicaSettings = `
-	SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET bytea_output = 'hex'; SET extra_float_digits = 1;
+	SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET extra_float_digits = 1;
 	SET standard_conforming_strings = on; SET client_min_messages = error;
 	SET enable_seqscan = off; SET enable_mergejoin = off; SET enable_hashjoin = off; SET jit = off;
 	SET lock_timeout = '50s';

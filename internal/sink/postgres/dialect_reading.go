@@ -46,6 +46,9 @@ func (d dialect) Shared(name string) string {
 func (s *session) Scan(query string, visit func(cells [][]byte)) error {
 	var heard atomic.Bool
 	return s.watchRows(&heard, func() error {
+		if err := s.conn.send(s.ctx); err != nil {
+			return err
+		}
 		result := s.conn.PgConn().ExecParams(s.ctx, query, nil, nil, nil, nil)
 		for result.NextRow() {
 			heard.Store(true)
@@ -62,6 +65,9 @@ func (s *session) ScanAll(statements []string, visit func(query int, cells [][]b
 		batch.ExecParams(statement, nil, nil, nil, nil)
 	}
 	return s.watch(func() error {
+		if err := s.conn.send(s.ctx); err != nil {
+			return err
+		}
 		results := s.conn.PgConn().ExecBatch(s.ctx, batch)
 		for query := 0; results.NextResult(); {
 			result := results.ResultReader()

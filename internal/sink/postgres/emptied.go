@@ -24,17 +24,11 @@ func (t table) lostRows() string {
 }
 
 // hasOwnRow reports whether the table's first row is in a part's territory. It could not vouch for another's, who may delete it at any time.
-func (t table) hasOwnRow(ctx context.Context, conn *pgx.Conn, territory keys.Share) (bool, error) {
+func (t table) hasOwnRow(ctx context.Context, conn *link, territory keys.Share) (bool, error) {
 	var first []byte
 	err := conn.QueryRow(ctx, t.firstKey()).Scan(&first)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return false, nil
 	}
 	return territory.Contains(first), err
-}
-
-// hasLostRows reports whether the table is empty, though its progress says otherwise.
-func (t table) hasLostRows(ctx context.Context, conn *pgx.Conn) (lost bool, _ error) {
-	err := conn.QueryRow(ctx, "SELECT "+t.lostRows()).Scan(&lost)
-	return lost, err
 }

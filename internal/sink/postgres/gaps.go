@@ -98,7 +98,8 @@ func (w *writer) loadGaps(scope destination.Scope) error {
 		}
 	}
 	w.gaps, w.trouble.traced = g, w.trouble.traced || len(g.waiting) > 0
-	return w.table.writeWaiting(w.ctx, w.conn, w.part.Number, g.stored().Waiting)
+	w.conn.later("UPDATE "+w.table.progress()+" SET waiting = $2 WHERE part = $1", w.part.Number, g.stored().waitingJSON())
+	return nil
 }
 
 // storeGaps is part of a commit. It returns the watermark that the part may show.
@@ -124,5 +125,6 @@ func (w *writer) storeGaps(checkpoint destination.Checkpoint, scope destination.
 	}
 	stored := g.stored()
 	g.unstored = false
-	return watermark, w.table.writeGaps(w.ctx, w.conn, w.part.Number, stored, partial, hadRowsAt)
+	w.table.writeGaps(w.conn, w.part.Number, stored, partial, hadRowsAt)
+	return watermark, nil
 }

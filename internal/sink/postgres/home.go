@@ -3,8 +3,6 @@ package postgres
 import (
 	"context"
 	"slices"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // A table that has lost its guard may have been written by anyone. But `pg_dump --table` leaves out the guard's function,
@@ -16,14 +14,14 @@ const presentHome = `(
 	FROM pg_control_system())`
 
 // homes returns the tables that the progress was last guarded with, and the one that now has t's name.
-func (t table) homes(ctx context.Context, conn *pgx.Conn) (noted []string, present string, _ error) {
+func (t table) homes(ctx context.Context, conn *link) (noted []string, present string, _ error) {
 	err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT home FROM "+t.progress()+" WHERE home IS NOT NULL), "+presentHome, t.rows()).Scan(&noted, &present)
 	return noted, present, err
 }
 
 // guardCopy gives a table its guard back if it is a copy that came with its progress and its rows.
 // A restore goes on past a COPY that fails, which leaves no row at all. So an empty copy is not trusted.
-func (t table) guardCopy(ctx context.Context, conn *pgx.Conn) (trusted bool, _ error) {
+func (t table) guardCopy(ctx context.Context, conn *link) (trusted bool, _ error) {
 	noted, present, err := t.homes(ctx, conn)
 	if err != nil || len(noted) == 0 || slices.Contains(noted, present) {
 		return false, err
@@ -34,14 +32,8 @@ func (t table) guardCopy(ctx context.Context, conn *pgx.Conn) (trusted bool, _ e
 	return t.hasRows(ctx, conn)
 }
 
-// noteHome records that the table is guarded.
-func (t table) noteHome(ctx context.Context, conn *pgx.Conn, part int) error {
-	_, err := conn.Exec(ctx, "UPDATE "+t.progress()+" SET home = "+presentHome+" WHERE part = $2", t.rows(), part)
-	return err
-}
-
 // forgetHome keeps a copy of a table that has lost its guard from being trusted.
-func (t table) forgetHome(ctx context.Context, conn *pgx.Conn) error {
+func (t table) forgetHome(ctx context.Context, conn *link) error {
 	noted, present, err := t.homes(ctx, conn)
 	if err == nil && slices.Contains(noted, present) {
 		_, err = conn.Exec(ctx, "UPDATE "+t.progress()+" SET home = NULL")

@@ -16,7 +16,7 @@ import (
 const createMarks = "CREATE TABLE %s (key bytea PRIMARY KEY)"
 
 // eachKey gives visit the table's keys within r, and perhaps some around it, a chunk at a time.
-func (t table) eachKey(ctx context.Context, conn *pgx.Conn, r keys.Range, visit func([][]byte) error) error {
+func (t table) eachKey(ctx context.Context, conn *link, r keys.Range, visit func([][]byte) error) error {
 	key := t.primaryKey()
 	if key.sqlType == "text" {
 		r = widenToText(r)
@@ -29,23 +29,22 @@ func (t table) eachKey(ctx context.Context, conn *pgx.Conn, r keys.Range, visit 
 }
 
 // eachMark is eachKey for the stale rows of all parts.
-func (t table) eachMark(ctx context.Context, conn *pgx.Conn, visit func([][]byte) error) error {
+func (t table) eachMark(ctx context.Context, conn *link, visit func([][]byte) error) error {
 	return eachChunk(ctx, conn, visit, "SELECT key FROM "+t.marks())
 }
 
-func eachChunk(ctx context.Context, conn *pgx.Conn, visit func([][]byte) error, query string, args ...any) error {
+func eachChunk(ctx context.Context, conn *link, visit func([][]byte) error, query string, args ...any) error {
 	if _, err := conn.Exec(ctx, "DECLARE keys CURSOR FOR "+query, args...); err != nil {
 		return err
 	}
 	for {
-		result, _ := conn.Query(ctx, fmt.Sprintf("FETCH %d FROM keys", chunkRows), pgx.QueryExecModeDescribeExec)
-		found, err := pgx.CollectRows(result, pgx.RowTo[[]byte])
+		found, err := collect(ctx, conn, pgx.RowTo[[]byte], fmt.Sprintf("FETCH %d FROM keys", chunkRows), pgx.QueryExecModeDescribeExec)
 		if err != nil {
 			return err
 		}
 		if len(found) == 0 {
-			_, err := conn.Exec(ctx, "CLOSE keys")
-			return err
+			conn.later("CLOSE keys")
+			return nil
 		}
 		if err := visit(found); err != nil {
 			return err
@@ -54,7 +53,10 @@ func eachChunk(ctx context.Context, conn *pgx.Conn, visit func([][]byte) error, 
 }
 
 // addMarks takes half the time if no key can have a mark already.
-func (t table) addMarks(ctx context.Context, conn *pgx.Conn, stale pgtype.FlatArray[[]byte], mayRepeat bool) (int64, error) {
+func (t table) addMarks(ctx context.Context, conn *link, stale pgtype.FlatArray[[]byte], mayRepeat bool) (int64, error) {
+	if err := conn.send(ctx); err != nil {
+		return 0, err
+	}
 	if !mayRepeat {
 		return conn.CopyFrom(ctx, pgx.Identifier{t.schema, t.name + marksSuffix}, []string{"key"},
 			pgx.CopyFromSlice(len(stale), func(i int) ([]any, error) { return []any{stale[i]}, nil }))
@@ -64,16 +66,15 @@ func (t table) addMarks(ctx context.Context, conn *pgx.Conn, stale pgtype.FlatAr
 }
 
 // removeMarks looks up each key by itself, which takes half the time of key = ANY.
-func (t table) removeMarks(ctx context.Context, conn *pgx.Conn, written pgtype.FlatArray[[]byte]) (int64, error) {
+func (t table) removeMarks(ctx context.Context, conn *link, written pgtype.FlatArray[[]byte]) (int64, error) {
 	done, err := conn.Exec(ctx, fmt.Sprintf(`DELETE FROM %[1]s
 		WHERE ctid = ANY (ARRAY(SELECT (SELECT ctid FROM %[1]s WHERE key = written) FROM unnest($1::bytea[]) AS written))`, t.marks()), written)
 	return done.RowsAffected(), err
 }
 
-// hasLostMarks reports whether the marks and the progress are of different times, as when only one of them was restored.
-func (t table) hasLostMarks(ctx context.Context, conn *pgx.Conn) (lost bool, _ error) {
-	err := conn.QueryRow(ctx, "SELECT (SELECT count(*) FROM "+t.marks()+") <> (SELECT coalesce(sum(marks), 0) FROM "+t.progress()+")").Scan(&lost)
-	return lost, err
+// lostMarks is the condition that the marks and the progress are of different times, as when only one of them was restored.
+func (t table) lostMarks() string {
+	return "(SELECT count(*) FROM " + t.marks() + ") <> (SELECT coalesce(sum(marks), 0) FROM " + t.progress() + ")"
 }
 
 // widenToText returns a range that contains r, and whose bounds are plain ASCII. Any other bytes might not be valid as text.

@@ -40,7 +40,7 @@ func (l *lockWait) failed(holders []string) {
 }
 
 // migrate brings progress of format 1, which is a table under the view's name, to the present format.
-func (t table) migrate(ctx context.Context, conn *pgx.Conn, wait *lockWait) error {
+func (t table) migrate(ctx context.Context, conn *link, wait *lockWait) error {
 	var earlier bool
 	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass($1) AND relname = $2 AND relkind = 'r')", t.view(), t.name+viewSuffix).Scan(&earlier)
 	if err != nil || !earlier {

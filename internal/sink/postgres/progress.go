@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -58,36 +56,23 @@ func writerName(subscriptionID uint64, part int, session uint64) string {
 }
 
 // readProgress returns the rows that speak of the table which now has t's name.
-func (t table) readProgress(ctx context.Context, conn *pgx.Conn) ([]progress, error) {
-	result, _ := conn.Query(ctx, "SELECT "+progressColumns+" FROM "+t.progress()+" WHERE kept_table = to_regclass($1) ORDER BY part", t.rows())
-	return pgx.CollectRows(result, pgx.RowToStructByPos[progress])
+func (t table) readProgress(ctx context.Context, conn *link) ([]progress, error) {
+	return read[progress](ctx, conn, "SELECT "+progressColumns+" FROM "+t.progress()+" WHERE kept_table = to_regclass($1) ORDER BY part", t.rows())
 }
 
-func relationExists(ctx context.Context, conn *pgx.Conn, name string) (exists bool, _ error) {
-	err := conn.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", name).Scan(&exists)
-	return exists, err
-}
-
-func (t table) hasRows(ctx context.Context, conn *pgx.Conn) (exists bool, _ error) {
+func (t table) hasRows(ctx context.Context, conn *link) (exists bool, _ error) {
 	err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+t.rows()+")").Scan(&exists)
 	return exists, err
 }
 
 // lock keeps the table as it is until the transaction ends, and returns its shape. Readers and other parts are not held up.
-func (t table) lock(ctx context.Context, conn *pgx.Conn) (*shape, error) {
-	if _, err := conn.Exec(ctx, "LOCK TABLE "+t.rows()+" IN ROW EXCLUSIVE MODE"); err != nil {
-		return nil, err
-	}
+func (t table) lock(ctx context.Context, conn *link) (*shape, error) {
+	conn.later("LOCK TABLE " + t.rows() + " IN ROW EXCLUSIVE MODE")
 	found, err := t.inspect(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
 	return found, t.checkShape(found)
-}
-
-func (t table) noteSession(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
-	_, err := conn.Exec(ctx, "UPDATE "+t.progress()+" SET session = $2 WHERE part = $1", part.Number, part.Session)
-	return err
 }
 
 func holdings(parts []progress) destination.Holdings {
@@ -102,9 +87,8 @@ func hasPosition(p progress) bool { return p.Position != nil }
 
 // divide writes a row for each of the present parts, with no owner and no watermark. That fences all the earlier parts
 // at once, whose keys may now be any part's. Their positions give way to a voucher, and their slowest resume_ts stays.
-func (t table) divide(ctx context.Context, conn *pgx.Conn, part destination.Part) error {
-	result, _ := conn.Query(ctx, "DELETE FROM "+t.progress()+" RETURNING "+progressColumns)
-	earlier, err := pgx.CollectRows(result, pgx.RowToStructByPos[progress])
+func (t table) divide(ctx context.Context, conn *link, part destination.Part) error {
+	earlier, err := read[progress](ctx, conn, "DELETE FROM "+t.progress()+" RETURNING "+progressColumns)
 	if err != nil {
 		return err
 	}
@@ -126,33 +110,29 @@ var errDisplaced = errors.New("the part has another owner, or the table was trun
 
 // begin starts a writer's transaction. The lock on the part's row keeps a successor's claim from coming in the middle of it.
 // Of the transactions that are inTurn, one runs at a time.
-func (t table) begin(ctx context.Context, conn *pgx.Conn, part destination.Part, last destination.Checkpoint, inTurn bool) (*shape, error) {
-	if _, err := conn.Exec(ctx, "BEGIN; SELECT set_config('"+tableSetting+"', '"+t.tag()+"', true)"); err != nil {
-		return nil, err
-	}
+func (t table) begin(ctx context.Context, conn *link, part destination.Part, last destination.Checkpoint, inTurn bool) (*shape, error) {
+	conn.later("BEGIN")
+	conn.later("SELECT set_config($1, $2, true)", tableSetting, t.tag())
 	found, err := t.lock(ctx, conn)
-	if err == nil && inTurn {
-		_, err = conn.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", t.progress())
-	}
 	if err != nil {
 		return nil, err
 	}
-	owned, err := conn.Exec(ctx, "SELECT FROM "+t.progress()+`
+	if inTurn {
+		conn.later("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", t.progress())
+	}
+	owned, err := read[struct{ Part int }](ctx, conn, "SELECT part FROM "+t.progress()+`
 		WHERE part = $1 AND subscription_id = $2 AND session = $3 AND position IS NOT DISTINCT FROM $4 AND kept_table = to_regclass($5)
 		AND NOT `+t.lostRows()+" FOR UPDATE",
 		part.Number, part.ID, part.Session, last.Position, t.rows())
-	if err == nil && (owned.RowsAffected() == 0 || !found.Guarded) {
+	if err == nil && (len(owned) == 0 || !found.Guarded) {
 		return nil, errDisplaced
 	}
 	return found, err
 }
 
 // commit ends a writer's transaction, whose rows are exactly those that checkpoint covers.
-func (t table) commit(ctx context.Context, conn *pgx.Conn, part destination.Part, checkpoint destination.Checkpoint) error {
-	_, err := conn.Exec(ctx, "UPDATE "+t.progress()+" SET position = $2, resume_ts = $3, watermark = nullif($4::bigint, 0) WHERE part = $1",
+func (t table) commit(ctx context.Context, conn *link, part destination.Part, checkpoint destination.Checkpoint) error {
+	conn.later("UPDATE "+t.progress()+" SET position = $2, resume_ts = $3, watermark = nullif($4::bigint, 0) WHERE part = $1",
 		part.Number, checkpoint.Position, checkpoint.ResumeTS, checkpoint.Watermark)
-	if err == nil {
-		_, err = conn.Exec(ctx, "COMMIT")
-	}
-	return err
+	return conn.send(ctx, "COMMIT")
 }

@@ -33,7 +33,7 @@ type session struct {
 	env    destination.Environment
 	name   string
 	report func(error)
-	conn   *pgx.Conn
+	conn   *link
 	// sparesStatement keeps pgx from dialling the server to cancel one whose connection is lost.
 	sparesStatement atomic.Bool
 	// ctx ends when the server has stopped answering.
@@ -61,12 +61,12 @@ func (s *session) Close() {
 	disconnect(s.ctx, s.conn)
 }
 
-func (p *server) connect(ctx context.Context, env destination.Environment, applicationName string) (*pgx.Conn, error) {
+func (p *server) connect(ctx context.Context, env destination.Environment, applicationName string) (*link, error) {
 	return p.connectBy(ctx, env, applicationName, destination.Dialer().DialContext)
 }
 
 // connectBy takes its settings from the URI alone. It overrides what pgx finds in the process's environment and home directory.
-func (p *server) connectBy(ctx context.Context, env destination.Environment, applicationName string, dial pgconn.DialFunc) (*pgx.Conn, error) {
+func (p *server) connectBy(ctx context.Context, env destination.Environment, applicationName string, dial pgconn.DialFunc) (*link, error) {
 	config, err := pgx.ParseConfig("sslmode=disable target_session_attrs=any user=fairfeed")
 	if err != nil {
 		return nil, err
@@ -77,27 +77,24 @@ func (p *server) connectBy(ctx context.Context, env destination.Environment, app
 	if config.Password, config.TLSConfig, err = p.Load(env); err != nil {
 		return nil, err
 	}
-	config.Fallbacks = nil
+	config.Fallbacks, config.DefaultQueryExecMode = nil, pgx.QueryExecModeExec
 	if p.MayGoPlain() {
 		config.Fallbacks = []*pgconn.FallbackConfig{{Host: p.Host, Port: p.Port}}
 	}
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return setUpSession(ctx, conn, applicationName) }
 	conn, err := pgx.ConnectConfig(ctx, config)
-	return conn, replica.ExplainTLS(err, err != nil && strings.Contains(err.Error(), "server refused TLS"))
+	return &link{Conn: conn}, replica.ExplainTLS(err, err != nil && strings.Contains(err.Error(), "server refused TLS"))
 }
 
 var errNoSession = errors.New("the login was accepted, but no statement is answered, as when a pooler has no connection to spare")
 
 // setUpSession gives the name again, since a pooler may have added to the one of the login.
 func setUpSession(ctx context.Context, conn *pgconn.PgConn, applicationName string) error {
-	_, err := conn.ExecParams(ctx, "SELECT set_config('application_name', $1, false)", [][]byte{[]byte(applicationName)}, nil, nil, nil).Close()
+	err := conn.Exec(ctx, "SET application_name = "+dialect{}.Text(applicationName)+";"+sessionSettings).Close()
 	if pgconn.Timeout(err) {
 		return fmt.Errorf("%w: %w", errNoSession, err)
 	}
-	if err != nil {
-		return err
-	}
-	return conn.Exec(ctx, sessionSettings).Close()
+	return err
 }
 
 // sessionSettings undoes those of the server's defaults that a sink cannot work with.
@@ -109,13 +106,14 @@ const sessionSettings = `
 	SET ` + writerSetting + ` = on;
 	SET default_transaction_isolation = 'read committed';
 	SET row_security = off;
+	SET bytea_output = 'hex';
 	SET plan_cache_mode = force_custom_plan;
 	SELECT set_config(name, coalesce(nullif(setting, 'off'), 'on'), false) FROM pg_settings WHERE name = 'synchronous_commit';
 	SELECT set_config(name, '0', false) FROM pg_settings
 		WHERE name IN ('statement_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout')`
 
 // disconnect rolls back any open transaction.
-func disconnect(ctx context.Context, conn *pgx.Conn) {
+func disconnect(ctx context.Context, conn *link) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
 	_ = conn.Close(ctx)

@@ -22,10 +22,10 @@ const windowKeys = 16
 var errIntercepted = errors.New("a trigger of the table skips or alters the change")
 
 // statement writes some changes, all of one kind.
-type statement func(context.Context, *pgx.Conn, []*change.Change) error
+type statement func(context.Context, *link, []*change.Change) error
 
 // write runs one statement for each kind of change. No two changes may have the same key.
-func (t table) write(ctx context.Context, conn *pgx.Conn, changes []*change.Change, forSnapshot statement) error {
+func (t table) write(ctx context.Context, conn *link, changes []*change.Change, forSnapshot statement) error {
 	for _, kind := range []struct {
 		op  fairfeedv1.Change_Op
 		run statement
@@ -42,17 +42,17 @@ func (t table) write(ctx context.Context, conn *pgx.Conn, changes []*change.Chan
 }
 
 // rehearse runs each statement with no rows, which fails if the user lacks a privilege.
-func (t table) rehearse(ctx context.Context, conn *pgx.Conn) error {
+func (t table) rehearse(ctx context.Context, conn *link) error {
 	return cmp.Or(t.delete(ctx, conn, nil), t.upsert(ctx, conn, nil), t.load(ctx, conn, nil))
 }
 
 // castKeys fails as any statement would if the primary key's column cannot hold a key. It touches no table.
-func (t table) castKeys(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+func (t table) castKeys(ctx context.Context, conn *link, changes []*change.Change) error {
 	_, err := conn.Exec(ctx, fmt.Sprintf("SELECT cardinality($1::%s[])", t.primaryKey().sqlType), keysOf(changes))
 	return err
 }
 
-func (t table) delete(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+func (t table) delete(ctx context.Context, conn *link, changes []*change.Change) error {
 	key, keys := t.primaryKey(), keysOf(changes)
 	chosen := fmt.Sprintf("FROM %s WHERE %s = ANY ($1::%s[])", t.rows(), key.name, key.sqlType)
 	done, err := conn.Exec(ctx, "DELETE "+chosen, keys)
@@ -63,16 +63,16 @@ func (t table) delete(ctx context.Context, conn *pgx.Conn, changes []*change.Cha
 }
 
 // expectCount checks that a statement has done what it was asked.
-func expectCount(ctx context.Context, conn *pgx.Conn, want int, from string, args ...any) error {
-	var count int
-	if err := conn.QueryRow(ctx, "SELECT count(*) "+from, args...).Scan(&count); err != nil || count == want {
+func expectCount(ctx context.Context, conn *link, want int, from string, args ...any) error {
+	counts, err := collect(ctx, conn, pgx.RowTo[int], "SELECT count(*) "+from, args...)
+	if err != nil || counts[0] == want {
 		return err
 	}
 	return errIntercepted
 }
 
 // upsert sends one array for each column. journal/postgres.md compares it with five other ways.
-func (t table) upsert(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+func (t table) upsert(ctx context.Context, conn *link, changes []*change.Change) error {
 	rows, args := t.selectGiven(changes)
 	updates := replica.Join(t.columnNames()[1:], func(name string) string { return name + " = excluded." + name })
 	_, err := conn.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) %s ON CONFLICT (%s) DO UPDATE SET %s",
@@ -96,7 +96,7 @@ func (t table) selectGiven(changes []*change.Change) (query string, args []any) 
 
 // expectStored reads back the rows that changes have written. It does not go by a statement's
 // count, since a trigger may alter a row that is counted, or rightly skip an update that changes nothing.
-func (t table) expectStored(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+func (t table) expectStored(ctx context.Context, conn *link, changes []*change.Change) error {
 	written := slices.DeleteFunc(slices.Clone(changes), isDelete)
 	rows, args := t.selectGiven(written)
 	var equal []string
@@ -110,7 +110,7 @@ func (t table) expectStored(ctx context.Context, conn *pgx.Conn, changes []*chan
 
 // load writes a snapshot's rows with COPY, which takes half the time of upsert but can only add rows.
 // The table may have a key from before a clear, or from a change in a rolling snapshot. Such rows are overwritten.
-func (t table) load(ctx context.Context, conn *pgx.Conn, changes []*change.Change) error {
+func (t table) load(ctx context.Context, conn *link, changes []*change.Change) error {
 	present, changes, err := t.splitByPresence(ctx, conn, changes)
 	if err == nil && len(present) > 0 {
 		err = t.upsert(ctx, conn, present)
@@ -132,7 +132,7 @@ func (t table) load(ctx context.Context, conn *pgx.Conn, changes []*change.Chang
 // splitByPresence sets apart most of the changes whose keys the table lacks. They must be sorted by key.
 // A snapshot's rows come in long runs where the table has almost none, so one look-up rules out a whole window of them.
 // It may take too many for absent if the user gave the table a collation that does not sort by bytes.
-func (t table) splitByPresence(ctx context.Context, conn *pgx.Conn, changes []*change.Change) (suspects, absent []*change.Change, _ error) {
+func (t table) splitByPresence(ctx context.Context, conn *link, changes []*change.Change) (suspects, absent []*change.Change, _ error) {
 	windows := slices.Collect(slices.Chunk(changes, windowKeys))
 	var firsts, lasts pgtype.FlatArray[[]byte]
 	for _, window := range windows {
@@ -141,9 +141,8 @@ func (t table) splitByPresence(ctx context.Context, conn *pgx.Conn, changes []*c
 	// With EXISTS, the planner might expect an early match and read the table in place of its index.
 	// With no upper bound, each look-up would walk over all the later rows that a clear has left dead in the index.
 	key := t.primaryKey()
-	result, _ := conn.Query(ctx, fmt.Sprintf(`SELECT number - 1 FROM unnest($1::%[1]s[], $2::%[1]s[]) WITH ORDINALITY AS windows (low, high, number)
+	occupied, err := collect(ctx, conn, pgx.RowTo[int], fmt.Sprintf(`SELECT number - 1 FROM unnest($1::%[1]s[], $2::%[1]s[]) WITH ORDINALITY AS windows (low, high, number)
 		WHERE (SELECT %[2]s FROM %[3]s WHERE %[2]s BETWEEN windows.low AND windows.high ORDER BY %[2]s LIMIT 1) IS NOT NULL`, key.sqlType, key.name, t.rows()), firsts, lasts)
-	occupied, err := pgx.CollectRows(result, pgx.RowTo[int])
 	for _, number := range occupied {
 		suspects, windows[number] = append(suspects, windows[number]...), nil
 	}

@@ -2,9 +2,8 @@ package postgres
 
 import (
 	"context"
+	"encoding/json"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // This file has the statements for gaps.go.
@@ -28,23 +27,27 @@ type storedWaiter struct {
 }
 
 // readGaps also reports whether any part has stale rows.
-func (t table) readGaps(ctx context.Context, conn *pgx.Conn, part int) (s storedGaps, marked bool, err error) {
+func (t table) readGaps(ctx context.Context, conn *link, part int) (s storedGaps, marked bool, err error) {
 	err = conn.QueryRow(ctx, "SELECT left_out, waiting, ahead_ts, marks, EXISTS (TABLE "+t.marks()+") FROM "+t.progress()+" WHERE part = $1", part).
 		Scan(&s.LeftOut, &s.Waiting, &s.AheadTS, &s.Marks, &marked)
 	return s, marked, err
 }
 
 // writeGaps notes the position too, if the part has a row that shows the table not to be empty.
-func (t table) writeGaps(ctx context.Context, conn *pgx.Conn, part int, s storedGaps, partialWatermark uint64, hadRowsAt []byte) error {
-	_, err := conn.Exec(ctx, "UPDATE "+t.progress()+` SET left_out = coalesce($2, left_out), waiting = coalesce($3, waiting), ahead_ts = $4, marks = $5,
-		partial_watermark = nullif($6::bigint, 0), had_rows_at = sha256($7) WHERE part = $1`, part, s.LeftOut, s.Waiting, s.AheadTS, s.Marks, partialWatermark, hadRowsAt)
-	return err
+func (t table) writeGaps(conn *link, part int, s storedGaps, partialWatermark uint64, hadRowsAt []byte) {
+	conn.later("UPDATE "+t.progress()+` SET left_out = coalesce($2, left_out), waiting = coalesce(nullif($3, 'null')::json, waiting), ahead_ts = $4, marks = $5,
+		partial_watermark = nullif($6::bigint, 0), had_rows_at = sha256($7) WHERE part = $1`, part, s.LeftOut, s.waitingJSON(), s.AheadTS, s.Marks, partialWatermark, hadRowsAt)
+}
+
+func (s storedGaps) waitingJSON() string {
+	text, _ := json.Marshal(s.Waiting) // Every field has a JSON form.
+	return string(text)
 }
 
 // carryGaps runs divide, which replaces the progress, and gives each new part the gaps of all the old.
 // A waiting change stays with its part's number alone, and only if that part has had an owner, since another may have overwritten the key.
 // The keys of those that are dropped are still listed as left out.
-func (t table) carryGaps(ctx context.Context, conn *pgx.Conn, divide func() error) error {
+func (t table) carryGaps(ctx context.Context, conn *link, divide func() error) error {
 	var (
 		all     storedGaps
 		waiting []byte
@@ -62,13 +65,8 @@ func (t table) carryGaps(ctx context.Context, conn *pgx.Conn, divide func() erro
 	return err
 }
 
-func (t table) writeWaiting(ctx context.Context, conn *pgx.Conn, part int, waiting []storedWaiter) error {
-	_, err := conn.Exec(ctx, "UPDATE "+t.progress()+" SET waiting = $2 WHERE part = $1", part, waiting)
-	return err
-}
-
 // othersReached returns the lowest of a part's watermark and the other parts', whole or partial.
-func (t table) othersReached(ctx context.Context, conn *pgx.Conn, part int, watermark uint64) (reached uint64, _ error) {
+func (t table) othersReached(ctx context.Context, conn *link, part int, watermark uint64) (reached uint64, _ error) {
 	err := conn.QueryRow(ctx, "SELECT least($2, min(coalesce(watermark, partial_watermark, 0))) FROM "+t.progress()+" WHERE part <> $1", part, watermark).Scan(&reached)
 	return reached, err
 }

@@ -143,13 +143,12 @@ const shapeQuery = `
 	FROM pg_class AS class WHERE oid = to_regclass($1)`
 
 // inspect returns nil if there is no such table.
-func (t table) inspect(ctx context.Context, conn *pgx.Conn) (*shape, error) {
-	result, _ := conn.Query(ctx, shapeQuery, t.rows(), t.name+viewSuffix, t.columnNames())
-	found, err := pgx.CollectOneRow(result, pgx.RowToAddrOfStructByPos[shape])
-	if errors.Is(err, pgx.ErrNoRows) {
-		return nil, nil
+func (t table) inspect(ctx context.Context, conn *link) (*shape, error) {
+	found, err := read[shape](ctx, conn, shapeQuery, t.rows(), t.name+viewSuffix, t.columnNames())
+	if len(found) == 0 {
+		return nil, err
 	}
-	return found, err
+	return &found[0], err
 }
 
 // checkShape stops the sink unless it can write to the table that was found.
@@ -206,7 +205,7 @@ const guardBody = `
 	END`
 
 // guard installs the trigger that runs guardBody. The trigger, its function and the view share one name.
-func (t table) guard(ctx context.Context, conn *pgx.Conn) error {
+func (t table) guard(ctx context.Context, conn *link) error {
 	_, err := conn.Exec(ctx, t.guardFunction()+"; "+t.guardTrigger())
 	return err
 }
@@ -228,7 +227,7 @@ func (t table) tag() string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(t.
 
 // renewGuard replaces a trigger that lets other sinks pass, or that is from before a rename. It commits by
 // itself, because a table that is then refused for its foreign key needs the guard most.
-func (t table) renewGuard(ctx context.Context, conn *pgx.Conn) error {
+func (t table) renewGuard(ctx context.Context, conn *link) error {
 	var outdated bool
 	err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass($1) AND tgname = $2 AND tgenabled IN ('O', 'A')
 		AND strpos(pg_get_triggerdef(oid), $3) = 0)`, t.rows(), t.name+viewSuffix, t.tag()).Scan(&outdated)
@@ -239,7 +238,7 @@ func (t table) renewGuard(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // letOwnerTruncate gives the table's owner the rights to the progress that the guard needs, which runs as whoever truncates.
-func (t table) letOwnerTruncate(ctx context.Context, conn *pgx.Conn) error {
+func (t table) letOwnerTruncate(ctx context.Context, conn *link) error {
 	var owner string
 	err := conn.QueryRow(ctx, `SELECT pg_get_userbyid(relowner)::text FROM pg_class WHERE oid = to_regclass($1)
 		AND NOT (has_table_privilege(relowner, $2::text, 'SELECT') AND has_table_privilege(relowner, $2::text, 'DELETE'))

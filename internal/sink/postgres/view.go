@@ -3,8 +3,6 @@ package postgres
 import (
 	"context"
 	"fmt"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // A table that is rewritten looks empty to an earlier snapshot, which still sees the progress. So readers get the progress through a view.
@@ -33,7 +31,7 @@ const readersQuery = `
 	WHERE privilege_type = 'SELECT'`
 
 // createView keeps the readers of progress that was migrated.
-func (t table) createView(ctx context.Context, conn *pgx.Conn) error {
+func (t table) createView(ctx context.Context, conn *link) error {
 	var grants string
 	err := conn.QueryRow(ctx, readersQuery, t.progress(), t.view()).Scan(&grants)
 	if err == nil {

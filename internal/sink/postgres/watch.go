@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -107,15 +107,11 @@ func (s *session) inquire(ctx context.Context, began time.Time, last *sighting) 
 		return fmt.Errorf("the server has stopped answering: %w", err)
 	}
 	defer disconnect(ctx, conn)
-	result, _ := conn.Query(ctx, activityQuery, s.name)
-	now, err := pgx.CollectOneRow(result, pgx.RowToStructByPos[activity])
-	if errors.Is(err, pgx.ErrNoRows) {
-		return errors.New("the server has lost the sink's connection")
+	now, err := read[activity](ctx, conn, activityQuery, s.name)
+	if len(now) == 0 {
+		return cmp.Or(err, errors.New("the server has lost the sink's connection"))
 	}
-	if err != nil {
-		return err
-	}
-	return s.judge(now, last)
+	return s.judge(now[0], last)
 }
 
 func (s *session) judge(now activity, last *sighting) error {

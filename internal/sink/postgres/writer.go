@@ -1,15 +1,22 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"math"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
+
+// A chunk of changes goes to the server at either limit.
+const chunkRows, chunkBytes = 16 << 10, 3 << 20
 
 // writer is a destination.Lazy. All that comes between two flushes goes into one transaction.
 type writer struct {
@@ -19,9 +26,10 @@ type writer struct {
 	// found is every part's progress as of Open.
 	found []progress
 
-	// filling takes new changes while sending, if it is running, writes the other chunk.
-	filling, sent *chunk
-	sending       contain.Group
+	// filling takes the rows of the next chunk while sending, if it is running, writes the last.
+	filling *sorter.Piles
+	rows    int
+	sending contain.Group
 
 	// The rest, and the session, belong to whatever runs in sending.
 	inTransaction bool
@@ -42,7 +50,7 @@ func (p *postgres) Open(ctx context.Context, env destination.Environment, part d
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{postgres: p, session: opened, part: part, filling: new(chunk), sent: new(chunk)}
+	w := &writer{postgres: p, session: opened, part: part, filling: sorter.NewPiles(budget.New(math.MaxInt64), nil)}
 	if err := w.watch(w.claim); err != nil {
 		w.Close()
 		return nil, err
@@ -62,7 +70,8 @@ func (w *writer) Held() (destination.Holdings, error) { return holdings(w.found)
 
 func (w *writer) Write(changes iter.Seq[change.Change]) error {
 	for c := range changes {
-		if w.filling.add(&c); w.filling.full() {
+		size, _ := w.filling.Add(0, &c) // It has no limit of its own.
+		if w.rows++; w.rows >= chunkRows || size >= chunkBytes {
 			if err := w.sendChunk(); err != nil {
 				return err
 			}
@@ -72,14 +81,26 @@ func (w *writer) Write(changes iter.Seq[change.Change]) error {
 }
 
 // sendChunk waits until the server has finished the previous chunk, and hands it the next.
+// That has each key's last change, in the order in which the server finds its index's pages still in cache.
 func (w *writer) sendChunk() error {
-	changes := w.filling.latest()
-	if err := w.start(func() error { return w.apply(changes) }); err != nil {
-		return err
+	pile, changes := w.filling.Take(0), make([]*change.Change, 0, w.rows)
+	if w.rows = 0; pile == nil {
+		return w.start(func() error { return nil })
 	}
-	w.filling, w.sent = w.sent, w.filling
-	w.filling.reset()
-	return nil
+	err := pile.ByKey(nil).Read(func(c *change.Change, last bool) error {
+		if last {
+			latest := change.Change{Key: c.Key, Value: c.Value, CommitTS: c.CommitTS, Op: c.Op}
+			if latest.Value == nil { // That would be NULL.
+				latest.Value = []byte{}
+			}
+			changes = append(changes, &latest)
+		}
+		return nil
+	})
+	return cmp.Or(err, w.start(func() error {
+		defer pile.Release()
+		return w.apply(changes)
+	}))
 }
 
 // start waits for the previous work, and then runs work in the background, within the transaction.
