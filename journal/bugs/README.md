@@ -26,7 +26,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [When the feed itself does not fit, every subscription lags](full-feed-delays-every-priority.md)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
-- [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
+- [A burst that begins behind a backlog can fill a node's memory for feeds](burst-behind-a-backlog.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
 - [A cold start is slow, or does not end, where live changes nearly fill the pullers](start-on-nearly-full-pullers.md)
@@ -577,7 +577,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
-- [A burst that begins behind a backlog can fill a node's memory for feeds](burst-behind-a-backlog.md)
+- [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
 - [A file sink that had never run wrote to a folder with no mount](first-run-binds-an-unmounted-folder.md)
 - [A replica's parts waited for each other's locks](replicas-parts-wait-for-each-other.md)
 - [A MySQL replica had other values in its stored generated columns than the source](replica-computes-other-values.md)
