@@ -30,7 +30,7 @@ type Wanted struct {
 // Finish judges a commit or a rollback. wasHeld says that the row
 // came during a catch-up. The values that a Fresh row is given are valid until the next Prewrite.
 func (t *Locks) Finish(s *Shard, row *tikv.Row, wanted Wanted, wasHeld bool) Verdict {
-	hash, ifNew := seen.Hash(row.Key), Fresh
+	hash, ifNew := row.KeyHash(), Fresh
 	if row.Kind != tikv.Committed {
 		switch l := t.take(s, hash, row); {
 		case row.Kind != tikv.Commit:

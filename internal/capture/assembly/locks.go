@@ -3,7 +3,6 @@ package assembly
 import (
 	"bytes"
 
-	"github.com/fairfeed/fairfeed/internal/model/seen"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -65,7 +64,7 @@ func (t *Locks) Prewrite(s *Shard, row *tikv.Row, now uint64, caughtUp bool) {
 		s.rare.noteShedLock(row.StartTS)
 		return
 	}
-	id, blank := lockID{seen.Hash(row.Key), row.StartTS}, !row.Delete && len(row.Value) == 0
+	id, blank := lockID{row.KeyHash(), row.StartTS}, !row.Delete && len(row.Value) == 0
 	l := t.open.find(id)
 	if l == nil {
 		l = t.link(s, id)
@@ -162,7 +161,7 @@ func (t *Locks) Warm(events []tikv.Event) (junk uint64) {
 	for i := range events {
 		for j := range events[i].Rows {
 			if row := &events[i].Rows[j]; row.Kind != tikv.Committed && count < len(ids) && t.open.count > 0 {
-				ids[count] = lockID{seen.Hash(row.Key), row.StartTS}
+				ids[count] = lockID{row.KeyHash(), row.StartTS}
 				count++
 			}
 		}

@@ -57,7 +57,7 @@ func (v *LastValues) Warm(events []tikv.Event) (junk uint64) {
 	for i := range events {
 		for j := range events[i].Rows {
 			if row := &events[i].Rows[j]; row.CommitTS != 0 && len(indexes) < len(room) {
-				indexes = append(indexes, v.indexOf(seen.Hash(row.Key)))
+				indexes = append(indexes, v.indexOf(row.KeyHash()))
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -19,6 +20,11 @@ import (
 
 // rowOverheadBytes is a lock and its place in the index, or a tikv.Row with the slack of the slice that holds it.
 const rowOverheadBytes = 160
+
+// Most catch-ups bring no more than usualHeldRows, and a start has millions.
+const usualHeldRows = 32
+
+var spareRows = sync.Pool{New: func() any { return new([usualHeldRows]tikv.Row) }}
 
 // RowBytes returns the memory that a copy of row takes.
 func RowBytes(row *tikv.Row) int64 {
@@ -106,6 +112,9 @@ func (s *Shard) Hold(row *tikv.Row) {
 			return
 		}
 	}
+	if r.held == nil {
+		r.held = spareRows.Get().(*[usualHeldRows]tikv.Row)[:0]
+	}
 	last := len(r.heldData) - 1
 	if last < 0 || len(r.heldData[last])+row.Size() > cap(r.heldData[last]) {
 		// Each is a quarter of what is held, so little of the last goes uncounted.
@@ -136,6 +145,10 @@ func (s *Shard) TakeHeld(use func([]tikv.Row)) {
 	}
 	for _, buffer := range buffers {
 		bufpool.Put(buffer)
+	}
+	if cap(held) == usualHeldRows {
+		clear(held)
+		spareRows.Put((*[usualHeldRows]tikv.Row)(held[:usualHeldRows]))
 	}
 }
 

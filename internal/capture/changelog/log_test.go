@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -477,4 +478,20 @@ func TestAFullBatchAtTheEndOfTheLogIsNoBacklog(t *testing.T) {
 			t.Errorf("there is more: %t, %t; the last covers %s", first.More, last.More, last.Covers)
 		}
 	})
+}
+
+func BenchmarkBlockOfTableRows(b *testing.B) {
+	const count = 20_000
+	random := rand.New(rand.NewPCG(1, 0))
+	var encoded []byte
+	for range count {
+		table := binary.BigEndian.AppendUint64([]byte("t"), 1<<63+random.Uint64N(300))
+		key := binary.BigEndian.AppendUint64(append(table, "_r"...), 1<<63+random.Uint64N(1<<24))
+		encoded = change.Append(encoded, &change.Change{Key: key, CommitTS: 1, Value: make([]byte, 150)})
+	}
+	var s sorter
+	for last := new(block); b.Loop(); {
+		last = s.newBlock([][]byte{encoded}, func(int) rows { return last.rows })
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/change")
 }

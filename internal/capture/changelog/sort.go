@@ -32,9 +32,10 @@ type place struct {
 	commitTS           uint64
 }
 
+// sortItem has the first eight bytes after the block's prefix, and the next eight. A table's rows differ only in those.
 type sortItem struct {
-	abbreviation uint64
-	row          int
+	abbreviation, next uint64
+	row                int
 }
 
 func (s *sorter) row(i int) []byte {
@@ -62,7 +63,8 @@ func (s *sorter) newBlock(parts [][]byte, spare func(size int) rows) *block {
 		}
 	}
 	for i := range s.unsorted {
-		s.items = append(s.items, sortItem{abbreviate(change.Key(s.row(i))[len(prefix):]), i})
+		suffix := change.Key(s.row(i))[len(prefix):]
+		s.items = append(s.items, sortItem{abbreviate(suffix), abbreviate(suffix[min(len(suffix), 8):]), i})
 	}
 	s.sort()
 
@@ -127,6 +129,9 @@ func (s *sorter) sort() {
 	}
 
 	byKey := func(x, y sortItem) int {
+		if x.next != y.next {
+			return cmp.Compare(x.next, y.next)
+		}
 		return cmp.Or(bytes.Compare(change.Key(s.row(x.row)), change.Key(s.row(y.row))), x.row-y.row)
 	}
 	for from, to := 0, 1; from < len(s.items); from, to = to, to+1 {

@@ -35,6 +35,11 @@ func (n *node) awaitVerificationLocked(s *shard) {
 // been written by then, since the node lets no later write choose a timestamp so
 // low. The catch-up was read later still, by a leader, so it has the change or its lock.
 func (n *node) admitVerifiedLocked() {
+	if len(n.unverified) > 0 { // They are in the order of their checks.
+		if first := n.unverified[0]; n.shards.has(first) && first.unverified != nil && first.unverified.safepoint.Load() == nil {
+			return
+		}
+	}
 	n.unverified = slices.DeleteFunc(n.unverified, func(s *shard) bool {
 		if !n.shards.has(s) || s.unverified == nil || !s.initialized && !s.attempt.awaitsSafepoint {
 			return true

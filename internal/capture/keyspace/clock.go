@@ -3,6 +3,8 @@ package keyspace
 import (
 	"iter"
 	"math/bits"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Clock names a resolved timestamp that many entries share, so that one write advances them all. 0 is none.
@@ -19,6 +21,21 @@ func (t *Table[E]) NewClock() Clock {
 
 // Advance publishes resolved for every entry that is on clock.
 func (t *Table[E]) Advance(clock Clock, resolved uint64) { (*t.clocks)[clock] = resolved }
+
+// CountByClock counts the entries that overlap set and are on each clock, without a visit to any. It returns those that are on none.
+func (t *Table[E]) CountByClock(set keys.Set) (counts []uint64, others []E) {
+	counts = make([]uint64, len(*t.clocks))
+	for c, ranges := range t.overlapping(set) {
+		for from, to := range runs(c, ranges) {
+			for i, clock := range c.on[from:to] {
+				if counts[clock]++; clock == 0 {
+					others = append(others, c.entries[from+i])
+				}
+			}
+		}
+	}
+	return counts, others
+}
 
 // floor sums up the timestamps of some entries, in a form that stays true as clocks advance.
 type floor struct {

@@ -131,6 +131,17 @@ func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.
 	if got := table.Find(set, nil); !slices.Equal(got, found) {
 		t.Fatalf("found %d entries in %v, want %d", len(got), set, len(found))
 	}
+	counts, others := table.CountByClock(set)
+	for _, s := range found {
+		if clock := s.leaf.on[s.slot]; clock != 0 {
+			counts[clock]--
+		} else if others[0] == s {
+			others = others[1:]
+		}
+	}
+	if len(others) > 0 || slices.Max(counts[1:]) > 0 {
+		t.Fatalf("the counts of %v by clock are wrong by %v, and %d others", set, counts[1:], len(others))
+	}
 	if got := table.LowestResolved(set); got != lowest {
 		t.Fatalf("the minimum of %v is %d, want %d", set, got, lowest)
 	}

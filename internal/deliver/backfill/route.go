@@ -31,6 +31,8 @@ type shard struct {
 	slotTime time.Duration
 	// borrowed says that it stands for just one page, which another job has read.
 	borrowed bool
+	// counted is the last call of Progress that counted it, under the status's mutex.
+	counted uint64
 }
 
 // task is an unread part of one shard.

@@ -37,6 +37,7 @@ type status struct {
 		// reads has the timestamp of each page that has had a slot, until it is sent.
 		reads      map[*read]uint64
 		shardsDone int
+		counts     uint64
 		// frontier is where the last shard that has had a slot ends.
 		frontier string
 		// joined, for a snapshot that began in the midst of its keys, spans the shards from there on that have had one. They do not move the frontier.
@@ -60,14 +61,15 @@ func (j *Job) Progress() Progress {
 	s := &j.status
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	begun := make(map[*shard]struct{})
+	s.mu.counts++
+	begun := 0
 	for t, key := range s.mu.tasks {
-		if !t.shard.borrowed && (key < s.mu.frontier || s.mu.joined.Contains(key)) {
-			begun[t.shard] = struct{}{}
+		if (key < s.mu.frontier || s.mu.joined.Contains(key)) && !t.shard.borrowed && t.shard.counted != s.mu.counts {
+			t.shard.counted, begun = s.mu.counts, begun+1
 		}
 	}
-	beingRead := min(int(s.reads[reading].Load()), len(begun)) // several reads may be of one shard
-	progress := Progress{ShardsDone: s.mu.shardsDone, Queued: len(begun) - beingRead, Reading: beingRead, NextKey: s.mu.frontier}
+	beingRead := min(int(s.reads[reading].Load()), begun) // several reads may be of one shard
+	progress := Progress{ShardsDone: s.mu.shardsDone, Queued: begun - beingRead, Reading: beingRead, NextKey: s.mu.frontier}
 	if progress.NextKey == "" && progress.ShardsDone+progress.Reading > 0 { // a report would say by this that every shard has had its turn
 		progress.NextKey = keys.Next("")
 	}
