@@ -73,17 +73,18 @@ lint:
 	go vet -tags release ./...
 	golangci-lint run
 	ruff check --no-cache .
-	mypy --cache-dir /dev/null --disallow-untyped-defs --ignore-missing-imports $$(find examples -name '*.py')
+	mypy --cache-dir /dev/null $$(find examples -name '*.py') python/fairfeed
 
-# Needs buf, protoc-gen-go, protoc-gen-go-grpc and protoc-gen-grpc-gateway.
+# Needs buf, protoc, protoc-gen-go, protoc-gen-go-grpc and protoc-gen-grpc-gateway.
 generate:
 	buf generate
+	protoc -I api/fairfeed/v1 --python_out=python/fairfeed --pyi_out=python/fairfeed fairfeed.proto
 
 # A release archive, into dist/. Set GOOS and GOARCH for another platform.
 dist:
 	rm -rf $(DIST)/$(RELEASE)
 	CGO_ENABLED=0 go build -trimpath -o $(DIST)/$(RELEASE)/bin/ -ldflags '-s -w $(STAMP)' ./cmd/...
-	cp -R LICENSE README.md CHANGELOG.md CONTRIBUTING.md api deploy docs examples journal scenarios $(DIST)/$(RELEASE)/
+	cp -R LICENSE README.md CHANGELOG.md CONTRIBUTING.md api deploy docs examples journal python scenarios $(DIST)/$(RELEASE)/
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
 	rm -rf $(DIST)/$(RELEASE)
 

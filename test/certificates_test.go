@@ -52,4 +52,14 @@ func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	consumer.await("put\tafter")
 	sh.ok(`until fairfeed subscription create later --prefix after; do sleep 0.2; done`)
 	sh.prints(`fairfeed consume later --until now`, "snapshot\tafter")
+
+	t.Run("python", func(t *testing.T) {
+		read := `PYTHONPATH="$REPOSITORY/python" ` + testtool.Find(t, "fairfeed-python") + ` -Bc '
+import fairfeed
+print(next(e for e in fairfeed.subscribe("later").events() if e.HasField("changes")))'`
+		sh := sh
+		sh.t = t
+		sh.prints(read, `key: "after"`)
+		sh.fails(`FAIRFEED_TOKEN_FILE= FAIRFEED_TOKEN=wrong `+read, "fairfeed.connection.Error")
+	})
 }
