@@ -62,9 +62,7 @@ func (s *sink) openDestination(faults context.Context, place string) (*destinati
 	switch s.recorded.Destination {
 	case record.Webhook:
 		webhook := destinations.OpenWebhook(faults, chance.New(s.fleet.Seed, place+"'s troubles"), s.fleet.Note)
-		if s.fleet.isUpgraded() { // The last release refuses the parameter.
-			webhook.URI += "&receiver=" + place
-		}
+		webhook.URI += "&receiver=" + place
 		return webhook, nil
 	case record.Kafka:
 		return destinations.OpenKafka()
