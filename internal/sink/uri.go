@@ -14,6 +14,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/files"
+	"github.com/fairfeed/fairfeed/internal/sink/iceberg"
 	"github.com/fairfeed/fairfeed/internal/sink/kafka"
 	"github.com/fairfeed/fairfeed/internal/sink/mysql"
 	"github.com/fairfeed/fairfeed/internal/sink/postgres"
@@ -30,9 +31,16 @@ var brokerList = regexp.MustCompile(`^kafka://([^/?#@]*)([/?#].*)?$`)
 var Kinds = map[string]func(*url.URL, *destination.Params) (destination.Destination, error){
 	"kafka": kafka.Parse,
 	"http":  webhook.Parse, "https": webhook.Parse, "webhook-http": webhook.Parse, "webhook-https": webhook.Parse,
-	"file": files.Parse, "s3": files.Parse,
+	"file": parseFiles, "s3": parseFiles,
 	"postgres": postgres.Parse, "postgresql": postgres.Parse, "mysql": mysql.Parse,
 	"redis": redis.Parse, "rediss": redis.Parse,
+}
+
+func parseFiles(uri *url.URL, params *destination.Params) (destination.Destination, error) {
+	if params.Choice("format", "", "ndjson", "parquet", iceberg.Format) == iceberg.Format {
+		return iceberg.Parse(uri, params)
+	}
+	return files.Parse(uri, params)
 }
 
 // Target is a sink's URI, parsed.

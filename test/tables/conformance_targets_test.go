@@ -30,6 +30,8 @@ var targets = map[string]func(*testing.T) func(*trial) sinkTarget{
 	"webhook":  sharingNothing(func(r *trial) sinkTarget { return receiver(r, 2, "") }),
 	"ordered":  sharingNothing(func(r *trial) sinkTarget { return receiver(r, 1, "&transactions=true") }),
 	"files":    sharingNothing(folder),
+	"iceberg":  lakeInFolder,
+	"catalog":  lakeInBucket,
 	"kafka":    kafkaTopics,
 	"mysql":    replicasIn(mySQL),
 	"postgres": replicasIn(postgreSQL),

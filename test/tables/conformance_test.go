@@ -117,7 +117,8 @@ func (s *sideBySide) run(name string, test func(*testing.T)) { s.Go(func() { s.t
 
 func (f *front) runSinksHere(t *testing.T, dir string) {
 	address, log := proc.NewAddress(), must(os.Create(filepath.Join(t.TempDir(), "log")))
-	args := []string{"serve", "--pd", f.pd, "--listen", address, "--sinks", "only", "--sink-dir", dir, "--data-dir", t.TempDir(), "--memory-limit", "16GiB"}
+	args := []string{"serve", "--pd", f.pd, "--listen", address, "--sinks", "only", "--sink-dir", dir, "--data-dir", t.TempDir(), "--memory-limit", "16GiB",
+		"--sink-secrets", writeS3Secrets(t)}
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { cli.Run(ctx, args, nil, log, log) })

@@ -1,0 +1,182 @@
+package iceberg
+
+import (
+	"slices"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// A table follows what Iceberg can say in its metadata. For anything else it lacks its rows: a rename, a column that is added with a
+// value, a list that differs from the state. Readers keep its last snapshot meanwhile. The flush that stores the flag asks for a rescan,
+// which begins an epoch. The list of that epoch takes the flag and the old rows away, and the position then says what is owed.
+
+// Passes implements destination.Passer, so that a schema change costs no commit.
+func (*writer) Passes([]*fairfeedv1.TableChange) bool { return true }
+
+// Define implements destination.TableWriter.
+func (w *writer) Define(s destination.Schema) error {
+	if s.Listed != nil {
+		return w.matchList(s.Listed)
+	}
+	// former has the table of each changed id whose rows the stream will not bring.
+	former := map[int64]*table{}
+	voided, _, err := w.part.Voided(s)
+	if err != nil {
+		return err
+	}
+	var ended []*table
+	for _, c := range s.Changes {
+		if c.Before != nil {
+			t := w.tables[nameOf(c.Before.Database, c.Before.Name)]
+			w.endWindow(t)
+			ended = append(ended, t)
+		}
+	}
+	if err := w.awaitWindows(); err != nil {
+		return err
+	}
+	for _, t := range ended {
+		for _, id := range t.IDs {
+			if delete(w.byID, id); (t.hasFiles() || t.Lacking) && !voided.Overlaps(row.Range(id)) {
+				former[id] = t
+			}
+		}
+		t.definition = nil
+	}
+	for _, c := range s.Changes {
+		if c.After == nil {
+			continue
+		}
+		t, filesFit, err := w.define(c.After, voided)
+		if err != nil {
+			return err
+		}
+		if !filesFit && t.hasFiles() || slices.ContainsFunc(t.IDs, func(id int64) bool { return former[id] != nil && former[id] != t }) {
+			t.lack()
+		}
+	}
+	return w.dropUndefined(ended)
+}
+
+// define takes from a table the rows that are voided, and those of the ids that it no longer has.
+func (w *writer) define(definition *fairfeedv1.Table, voided keys.Set) (t *table, filesFit bool, _ error) {
+	n, ids := nameOf(definition.Database, definition.Name), schema.PhysicalIDs(definition)
+	switch t = w.tables[n]; {
+	case t == nil:
+		t = w.newTable(&entry{name: n})
+	case t.definition != nil:
+		return nil, false, destination.Permanentf("two tables would both be written to %s, and Iceberg takes only one under each name", n)
+	}
+	if err := w.void(t, row.Ranges(t.IDs).Subtract(row.Ranges(ids).Subtract(voided))); err != nil {
+		return nil, false, err
+	}
+	next, filesFit := t.layout.evolve(definition)
+	t.isChanged = t.isChanged || !slices.Equal(next.Fields, t.layout.Fields)
+	t.definition, t.layout, t.columns, t.IDs = definition, next, next.columns(definition), ids
+	for _, id := range ids {
+		w.byID[id] = t
+	}
+	return t, filesFit, nil
+}
+
+func (w *writer) dropUndefined(tables []*table) error {
+	for _, t := range tables {
+		if t.definition == nil {
+			if err := w.void(t, everything); err != nil {
+				return err
+			}
+			t.IDs, t.Published, t.Lacking, t.isShown = nil, 0, false, false
+		}
+	}
+	return nil
+}
+
+var everything = keys.Set{keys.Everything}
+
+// matchList makes the tables match those with which a stream begins, whatever has happened since the state was stored.
+func (w *writer) matchList(listed []*fairfeedv1.Table) error {
+	scope, err := w.part.CurrentScope(w.ctx)
+	if err != nil {
+		return err
+	}
+	clear(w.byID)
+	known := w.allTables()
+	for _, t := range known {
+		t.definition = nil
+	}
+	var refills []int64
+	for _, definition := range listed {
+		// No change has said what became of the rows that differ, and the files may hold a column that is now withheld.
+		differs := !scope.Skipped
+		if t := w.tables[nameOf(definition.Database, definition.Name)]; t != nil {
+			next, _ := t.layout.evolve(definition)
+			differs = t.Lacking || !slices.Equal(t.IDs, schema.PhysicalIDs(definition)) || !slices.Equal(next.Fields, t.layout.Fields)
+		}
+		var voided keys.Set
+		if differs {
+			voided, refills = everything, append(refills, schema.PhysicalIDs(definition)...)
+		}
+		t, _, err := w.define(definition, voided)
+		if err != nil {
+			return err
+		}
+		t.Lacking = false
+	}
+	if err := w.owe(refills); err != nil {
+		return err
+	}
+	w.state.AheadTS = max(w.state.AheadTS, w.state.ResumeTS)
+	return w.dropUndefined(known)
+}
+
+// owe fails unless all the rows of some ids are still to come. Within an epoch, the stream may be past what the catalog knows of.
+func (w *writer) owe(ids []int64) (err error) {
+	asked := len(ids) > 0 && w.state.holdings().Epoch() == w.epoch
+	if asked {
+		err = w.part.Rescan(w.ctx, row.Ranges(ids))
+	} else {
+		asked, err = addressed.Owe(w.ctx, w.part.Catalog, ids)
+	}
+	if err == nil && asked {
+		return destination.ErrChanged
+	}
+	return err
+}
+
+// ClearTables implements destination.TableWriter.
+func (w *writer) ClearTables(cleared keys.Share, _ []int64, _ uint64) error {
+	if err := w.endWindows(); err != nil {
+		return err
+	}
+	bounds := cleared.Bounds()
+	for _, t := range w.tables {
+		if err := w.void(t, row.Ranges(t.IDs).Intersect(bounds)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// void takes some keys' rows from a table that has no window. It reads only the files that also have others.
+func (w *writer) void(t *table, set keys.Set) error {
+	if len(set) == 0 || !t.hasFiles() {
+		return nil
+	}
+	t.cancelJob()
+	c := contentsOf(append(filesOf(t.manifests), t.added...))
+	deletes := c.deletes
+	if c.deletes = nil; len(row.Ranges(t.IDs).Subtract(set)) == 0 {
+		c.data = nil
+	}
+	c, err := w.folderOf(t).resolve(w.ctx, c, set)
+	if c.deletes = deletes; len(c.data) == 0 {
+		c.deletes, t.highestKey = nil, nil
+	}
+	t.manifests, t.added, t.Compacted, t.isChanged = nil, c.files(), version{}, true
+	return err
+}

@@ -1,0 +1,127 @@
+package iceberg
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// Flush takes the three steps that the package's comment lists.
+func (w *writer) Flush(checkpoint destination.Checkpoint) error {
+	if err := w.endWindows(); err != nil || checkpoint.Position == nil {
+		return err
+	}
+	scope, err := w.part.Scope()
+	if err != nil {
+		return err
+	}
+	tables, owed := w.allTables(), checkpoint.Owed()
+	w.state.Position, w.state.ResumeTS, w.state.Watermark, w.state.Tables = checkpoint.Position, checkpoint.ResumeTS, 0, nil
+	w.state.Sequence++
+	// The checkpoint may still be the last epoch's, which knows nothing of this one's reloads.
+	caughtUp := w.state.holdings().Epoch() == w.epoch && checkpoint.ResumeTS >= w.state.AheadTS
+	reached := checkpoint.Watermark
+	if !caughtUp || scope.Skipped {
+		checkpoint.Watermark = 0
+	}
+	var lacking []int64
+	isWhole := true
+	for _, t := range tables {
+		w.adoptJob(t)
+		isLoaded := len(row.Ranges(t.IDs).Intersect(owed)) == 0
+		// Rows and values that new rules withhold must not wait for the reload.
+		isShown := caughtUp && t.definition != nil && !t.Lacking && (isLoaded || scope.NewlyWithholds)
+		// An idle table gets a snapshot only to say that it has become whole.
+		t.isChanged = t.isChanged || len(t.added) > 0 || isShown && (t.Head.ID != t.Published || t.Head.Watermark == 0 && checkpoint.Watermark != 0)
+		if t.isShown, isWhole = isShown, isWhole && !t.Lacking; t.Lacking && t.isUnasked {
+			lacking = append(lacking, t.IDs...)
+		}
+		w.state.Tables, t.isUnasked = append(w.state.Tables, t.entry), false
+	}
+	if err := w.each(tables, func(ctx context.Context, t *table) error { return w.writeHead(ctx, t, checkpoint) }); err != nil {
+		return err
+	}
+	if len(lacking) > 0 {
+		if err := w.part.Rescan(w.ctx, row.Ranges(lacking)); err != nil {
+			return err
+		}
+	}
+	if isWhole && caughtUp {
+		w.state.Watermark = reached
+	}
+	if err := w.store(); err != nil || !caughtUp {
+		return err
+	}
+	return w.publishAll(tables, checkpoint)
+}
+
+// writeHead lists a table's files anew, if it has changed.
+func (w *writer) writeHead(ctx context.Context, t *table, checkpoint destination.Checkpoint) error {
+	if !t.isChanged || t.definition == nil && t != w.watermarks {
+		return nil
+	}
+	f := w.folderOf(t)
+	t.Head = version{ID: newSnapshotID(), Sequence: w.state.Sequence, ResumeTS: checkpoint.ResumeTS}
+	if t.isShown {
+		t.Head.Watermark = checkpoint.Watermark
+	}
+	added, err := f.writeManifests(ctx, t.layout, t.added, statusAdded, t.Head.ID, t.Head.Sequence)
+	if err != nil {
+		return err
+	}
+	t.manifests, t.added, t.isCompact = slices.Concat(t.manifests, added), nil, t.isCompact && len(added) == 0
+	t.isChanged, t.isSettled = false, false
+	if err = f.writeList(ctx, t.layout, t.manifests, &t.Head); t.isShown && t.deleteFiles() == 0 {
+		t.Compacted = t.Head
+	}
+	return err
+}
+
+// publishAll shows what has been stored. The watermark goes last.
+func (w *writer) publishAll(tables []*table, checkpoint destination.Checkpoint) error {
+	if err := w.each(tables, func(ctx context.Context, t *table) error {
+		if t.definition == nil {
+			return w.drop(ctx, t)
+		}
+		return w.tend(ctx, t)
+	}); err != nil {
+		return err
+	}
+	for _, t := range tables {
+		if t.definition == nil {
+			delete(w.tables, t.name)
+		}
+	}
+	if checkpoint.Watermark == 0 || slices.ContainsFunc(tables, func(t *table) bool { return t.Lacking }) {
+		return nil
+	}
+	t := w.watermarks
+	w.adoptJob(t)
+	t.isChanged, t.isShown, t.Published = true, true, 0
+	if err := w.writeHead(w.ctx, t, checkpoint); err != nil {
+		return err
+	}
+	return w.tend(w.ctx, t)
+}
+
+// tend publishes a table if need be, and starts the job that is due.
+func (w *writer) tend(ctx context.Context, t *table) error {
+	sweeps := t.job == nil && time.Since(t.sweptAt) >= w.retain/2
+	if sweeps || t.isShown && !t.isSettled {
+		lists, err := w.publish(ctx, t)
+		if err != nil {
+			return err
+		}
+		// The two jobs take turns, where both are always due.
+		if sweeps && (!w.isCompactionDue(t) || t.sweptAt.Before(t.compactedAt)) {
+			w.startSweep(t, lists)
+		}
+	}
+	if t.job == nil && w.isCompactionDue(t) {
+		w.startCompaction(t)
+	}
+	return nil
+}

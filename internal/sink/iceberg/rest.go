@@ -1,0 +1,139 @@
+package iceberg
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+)
+
+const catalogTimeout = 30 * time.Second
+
+// restConfig names a catalog that speaks Iceberg's REST protocol.
+type restConfig struct {
+	url, warehouse string
+	token          destination.Secret
+	tls            destination.TLS
+}
+
+func parseREST(params *destination.Params) *restConfig {
+	c := &restConfig{
+		url: strings.TrimSuffix(params.Text("catalog"), "/"), warehouse: params.Text("warehouse"),
+		token: params.Secret("catalog-token"), tls: destination.TLS{CA: params.Secret("catalog-ca")},
+	}
+	if *c == (restConfig{}) {
+		return nil
+	}
+	if u, err := url.Parse(c.url); err != nil || u.Host == "" || u.User != nil || u.RawQuery+u.Fragment != "" || u.Scheme != "http" && u.Scheme != "https" {
+		params.Failf("catalog must be http://HOST:PORT/PATH or https://HOST:PORT/PATH; warehouse, catalog-token and catalog-ca need it")
+	}
+	return c
+}
+
+type restCatalog struct{ *destination.JSONClient }
+
+type object = map[string]any
+
+func (c *restConfig) connect(ctx context.Context, env destination.Environment) (catalog, error) {
+	token, err := env.Read(c.token)
+	if err != nil {
+		return nil, err
+	}
+	client, err := env.NewJSONClient(c.url+"/v1/", c.tls, concurrentTables, catalogTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if token != "" {
+		client.Header.Set("Authorization", "Bearer "+token)
+	}
+	var config struct{ Defaults, Overrides struct{ Prefix string } }
+	query := ""
+	if c.warehouse != "" {
+		query = "?warehouse=" + url.QueryEscape(c.warehouse)
+	}
+	if err := client.Call(ctx, http.MethodGet, "config"+query, nil, &config); err != nil {
+		client.Close()
+		return nil, fmt.Errorf("the catalog: %w", err)
+	}
+	if prefix := cmp.Or(config.Overrides.Prefix, config.Defaults.Prefix); prefix != "" {
+		client.Base += prefix + "/"
+	}
+	return restCatalog{client}, nil
+}
+
+func (c restCatalog) close() { c.Close() }
+
+func tablesPath(n name) string { return "namespaces/" + url.PathEscape(n.Namespace) + "/tables" }
+func tablePath(n name) string  { return tablesPath(n) + "/" + url.PathEscape(n.Table) }
+
+// isMissing takes only the catalog's own word, and not a proxy's 404.
+func isMissing(err error) bool {
+	answer, _ := errors.AsType[destination.StatusError](err)
+	return answer.Code == http.StatusNotFound && strings.Contains(answer.Body, "NoSuch")
+}
+
+func (c restCatalog) callForTable(ctx context.Context, method, path string, request any) (*metadata, error) {
+	var response struct{ Metadata *metadata }
+	if err := c.Call(ctx, method, path, request, &response); err != nil || response.Metadata == nil {
+		return nil, cmp.Or(err, errors.New("the catalog has answered with no metadata"))
+	}
+	return response.Metadata, nil
+}
+
+func (c restCatalog) load(ctx context.Context, n name) (*metadata, error) {
+	m, err := c.callForTable(ctx, http.MethodGet, tablePath(n), nil)
+	if isMissing(err) {
+		return nil, nil
+	}
+	return m, err
+}
+
+// create gives the table only the key, since a catalog numbers the columns of a new table afresh.
+func (c restCatalog) create(ctx context.Context, n name, location string, properties map[string]string) (*metadata, error) {
+	// Whoever may not create the namespace may still create tables in it.
+	_ = c.Call(ctx, http.MethodPost, "namespaces", object{"namespace": []string{n.Namespace}}, nil)
+	properties["format-version"] = "2"
+	return c.callForTable(ctx, http.MethodPost, tablesPath(n), object{
+		"name": n.Table, "location": location, "properties": properties, "schema": tableSchema{Type: "struct", Fields: []schemaField{keyField}},
+	})
+}
+
+func (c restCatalog) commit(ctx context.Context, n name, base *metadata, u update) error {
+	var shown *int64
+	if base.shown() != 0 {
+		shown = new(base.shown())
+	}
+	var updates []object
+	if !base.hasSchema(u.schema.ID) {
+		updates = append(updates, object{"action": "add-schema", "schema": u.schema, "last-column-id": u.lastColumnID})
+	}
+	if u.schema.ID != base.CurrentSchema {
+		updates = append(updates, object{"action": "set-current-schema", "schema-id": u.schema.ID})
+	}
+	for _, s := range u.added {
+		updates = append(updates, object{"action": "add-snapshot", "snapshot": s})
+	}
+	for _, name := range slices.Sorted(maps.Keys(u.refs)) {
+		updates = append(updates, object{"action": "set-snapshot-ref", "ref-name": name, "type": u.refs[name].Type, "snapshot-id": u.refs[name].Snapshot})
+	}
+	if len(u.expired) > 0 {
+		updates = append(updates, object{"action": "remove-snapshots", "snapshot-ids": u.expired})
+	}
+	return c.Call(ctx, http.MethodPost, tablePath(n), object{"updates": updates, "requirements": []object{
+		{"type": "assert-table-uuid", "uuid": base.UUID},
+		{"type": "assert-ref-snapshot-id", "ref": mainBranch, "snapshot-id": shown},
+		{"type": "assert-current-schema-id", "current-schema-id": base.CurrentSchema},
+	}}, nil)
+}
+
+func (c restCatalog) drop(ctx context.Context, n name) error {
+	return c.Call(ctx, http.MethodDelete, tablePath(n), nil, nil)
+}
