@@ -11,4 +11,4 @@
 
 The first plan was for each entry to keep its dropped columns. But a command knows only those that an earlier one recorded or that its trail has, and an entry would have to carry them through renames that no command sees. The rule needs no record. Its cost is a stop where the column had been sent before its drop.
 
-**Test.** `view.TestAFlashbackSendsNoColumnThatNobodyWasToldOf`.
+**Test.** `view.TestHistoriesThatOnceLeaked`.

@@ -22,6 +22,8 @@ type move struct {
 	// holder had its name until now, if another did. isReplaced says that another now has the name of before.
 	holder     view
 	isReplaced bool
+	// isRestored says that the commit is a flashback or a restore.
+	isRestored bool
 	// source says whose rows it has, if it needs any other rules than those of its name.
 	source string
 }
@@ -56,7 +58,7 @@ func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move
 			if c.After == nil {
 				continue
 			}
-			m, holder := move{byName: r.of(c.After)}, holders[nameOf(c.After)]
+			m, holder := move{byName: r.of(c.After), isRestored: c.Replaced}, holders[nameOf(c.After)]
 			if c.Before != nil {
 				m.before = was(c.Before)
 				m.isReplaced = m.before.name != m.byName.name && taken[m.before.name]

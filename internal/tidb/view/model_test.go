@@ -691,17 +691,18 @@ func playHistory(seed uint64, counts map[string]int, fatalf func(string, ...any)
 	m.run()
 }
 
-func TestAFlashbackSendsNoColumnThatNobodyWasToldOf(t *testing.T) {
-	playHistory(205815, make(map[string]int), t.Fatalf)
-}
-
-func TestATableThatIsRenamedToAShadowsNameKeepsItsRules(t *testing.T) {
-	playHistory(301155, make(map[string]int), t.Fatalf)
-}
-
-func TestAFlashbackToAnEarlierIDKeepsAColumnWithheld(t *testing.T) {
-	playHistory(309156, make(map[string]int), t.Fatalf)
-	playHistory(323968, make(map[string]int), t.Fatalf)
+func TestHistoriesThatOnceLeaked(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a flashback returns a released column":                 205815,
+		"a table is renamed to a shadow table's name":           301155,
+		"a flashback undoes a rename and a new id":              309156,
+		"a flashback undoes a swap of columns and a new id":     323968,
+		"rules that begin to withhold replay an earlier table":  364814,
+		"a replay reaches the shadow table of one that is gone": 376257,
+		"a replay begins just before a flashback":               380297,
+	} {
+		t.Run(name, func(t *testing.T) { playHistory(seed, make(map[string]int), t.Fatalf) })
+	}
 }
 
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {

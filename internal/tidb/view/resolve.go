@@ -54,6 +54,8 @@ type version struct {
 	lost tableName
 	// isKnown says that the former list answers for it. isTracked is true of all that follow one that was sent or excluded.
 	isKnown, isTracked bool
+	// isRestored says that a flashback has put it in place.
+	isRestored bool
 	// endsExcluded says that a later version is excluded, and endsNarrower that the last has a newly withheld column.
 	endsExcluded, endsNarrower bool
 }
@@ -194,7 +196,7 @@ func (s *resolver) follow(trail Trail) {
 func (s *resolver) take(step Step, moves []move) {
 	former, next := s.Former, make([]*version, len(moves))
 	for i, m := range moves {
-		v := &version{table: m.byName.table, entry: m.byName.entry, since: step.TS, isKnown: step.TS >= former.list.since}
+		v := &version{table: m.byName.table, entry: m.byName.entry, since: step.TS, isKnown: step.TS >= former.list.since, isRestored: m.isRestored}
 		reveals := m.checkReveals() != nil
 		isSettled := v.isKnown && step.TS <= former.list.ts
 		if !isSettled && (reveals || !m.byName.allowed || m.byName.shadowOf != "") {
@@ -372,7 +374,7 @@ func (s *resolver) settlePast(knownToo bool) {
 		v.entry = terms(v.entry)
 		v.entry.Listed = v.entry.Listed || was.sent && !isToolsTable(was.name)
 		// A name that is given or confirmed now means the table that has it now.
-		if s.HistoryLost || !was.sent && s.Former.withholds && s.rules.withholds {
+		if s.HistoryLost || !was.sent && s.rules.withholds {
 			v.entry.Waits = cmp.Or(v.entry.Waits, notListedThen)
 		}
 		if v.replacement != nil {
@@ -380,7 +382,9 @@ func (s *resolver) settlePast(knownToo bool) {
 		}
 		var next view
 		if v.next != nil {
-			next = s.passBack(v.next, v, asAltered)
+			if next = s.passBack(v.next, v, asAltered); v.next.isRestored {
+				s.passBack(v.next, v, asRestored)
+			}
 		}
 		switch {
 		case v.endsExcluded && !s.rules.excludes(was.name):
@@ -429,8 +433,9 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 	for _, version := range s.last {
 		v := r.under(version.table, version.entry)
 		entry, concerns := v.record(), version.isTracked || r.tables().Matches(splitName(v.name))
+		hadAliases := len(r.list.byName[v.name].GetAliases()) > 0 // A replay may pass a time at which it was followed.
 		switch delete(r.list.byName, v.name); {
-		case v.sent && r.withholds, r.excludes(v.name), concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
+		case hadAliases && len(entry.Aliases) > 0, v.sent && r.withholds, r.excludes(v.name), concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):
 			r.list.byName[v.name] = entry
 		}
