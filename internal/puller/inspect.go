@@ -37,7 +37,7 @@ func (i inspector) Load(_ context.Context, request *peerv1.LoadRequest) (*peerv1
 		}
 	}
 	if !request.WithoutReaders {
-		countReaders(samples, p.outlined())
+		countReaders(samples, p.outlines.of(p.tables.All()...))
 	}
 	return &peerv1.LoadResponse{Samples: samples}, nil
 }
@@ -89,7 +89,7 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 			return nil
 		}
 		narrowed := p.tables.Narrow(sub)
-		report := p.report(narrowed, owned, listed, int(request.Slowest))
+		report := p.report(p.outlines.of(narrowed)[0], owned, listed, int(request.Slowest))
 		if unscanned := p.catalog.Progress(sub).Snapshot().Unscanned; mayCount > 0 && len(unscanned) > 0 {
 			report.UnscannedByNode = p.feed.Leaders(unscanned.Intersect(owned).Intersect(narrowed.Ranges))
 			mayCount -= int(report.Shards.Total)

@@ -9,8 +9,8 @@ type Union[Name comparable] struct {
 	all  Set
 }
 
-// Update takes all of the present sets, and keeps the map. It returns their union.
-func (u *Union[Name]) Update(sets map[Name]Set) Set {
+// Update takes all of the present sets, and keeps the map. It returns their union, and the keys that have left that.
+func (u *Union[Name]) Update(sets map[Name]Set) (all, left Set) {
 	var came, went []Range
 	for name, set := range sets {
 		if was := u.sets[name]; len(was) != len(set) || len(set) > 0 && &was[0] != &set[0] && !slices.Equal(was, set) {
@@ -30,5 +30,5 @@ func (u *Union[Name]) Update(sets map[Name]Set) Set {
 	if u.sets, removed = sets, removed.Subtract(NewSet(kept...)); len(added)+len(removed) > 0 {
 		u.all = u.all.Subtract(removed).Union(added)
 	}
-	return u.all
+	return u.all, removed
 }

@@ -22,8 +22,9 @@ func TestAUnionIsThatOfItsPresentSets(t *testing.T) {
 			}
 		}
 		want := NewSet(slices.Concat(slices.Collect(maps.Values(sets))...)...)
-		if got := union.Update(sets); !slices.Equal(got, want) {
-			t.Fatalf("the union of %v is %v", sets, got)
+		before := union.all
+		if got, left := union.Update(sets); !slices.Equal(got, want) || !slices.Equal(left, before.Subtract(want)) {
+			t.Fatalf("the union of %v is %v, and %v have left", sets, got, left)
 		}
 	}
 }
