@@ -78,7 +78,7 @@ Without --ack this only peeks, and disturbs no other consumer.`,
 	flags.Func("until", "stop once the watermark passes `TIME`, and fail if stopped sooner: "+timeHelp, c.until.parse)
 	flags.BoolVar(&c.watermarks, "watermarks", false, "also print watermarks and the end of the snapshot")
 	flags.BoolVar(&c.transactions, "transactions", false, "print whole transactions in commit order, each between a begin and a commit")
-	flags.BoolVar(&c.options.OrderByTable, "order-by-table", false, "let a DDL delay only the rows of its own tables")
+	flags.BoolVar(&c.options.OrderByTable, "table-order", false, "let a DDL delay only the rows of its own tables")
 	flags.Func("part", "read share `N`, counted from 0, of a subscription that has several; with --ack, \"any\" waits for one that is free", c.setPart)
 	flags.BoolVar(&c.options.Gateway, "gateway", false, "read through --server alone, when the other pullers are out of reach")
 	flags.Func("encoding", "`FORM` of keys and values: text, hex or base64 (default text, but base64 with --json)", func(name string) error {
@@ -118,7 +118,7 @@ func (c *consumer) open(in *invocation, name string) error {
 		return usagef("--take-over goes with --ack; without them, consume only peeks")
 	}
 	if c.options.OrderByTable && (c.transactions || c.ack && c.cmd.Flags().Changed("num")) {
-		return usagef("--order-by-table gains nothing with --transactions, or with --ack and --num: their rows wait for the watermark")
+		return usagef("--table-order gains nothing with --transactions, or with --ack and --num: their rows wait for the watermark")
 	}
 	if c.options.AnyPart && (!c.ack || c.takeOver) {
 		return usagef("--part any goes with --ack, and without --take-over")
