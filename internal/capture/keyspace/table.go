@@ -45,7 +45,9 @@ type leaf[E any] struct {
 
 // Summary describes some entries.
 type Summary struct {
-	Since  uint64 // the highest
+	Since uint64 // the highest
+	// varied says that the entries may not all have the same.
+	varied bool
 	States [Removed]int
 }
 
@@ -91,6 +93,7 @@ func summarize[E Entry[E]](c *leaf[E]) *Summary {
 		c.summary, c.summaryKnown = Summary{}, true
 		for _, e := range c.entries {
 			c.summary.Since = max(c.summary.Since, e.place().since)
+			c.summary.varied = c.summary.varied || e.place().since != c.entries[0].place().since
 			c.summary.States[e.place().state]++
 		}
 	}

@@ -155,6 +155,12 @@ func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.
 	if got := table.CountStates(set); got != total.States {
 		t.Fatalf("the states of %v are %v, want %v", set, got, total.States)
 	}
+	since := table.SinceAbove(set, total.Since/2)
+	for _, e := range found {
+		if got := since.At([]byte(e.Span().Start)); got != e.Since() && (got != 0 || e.Since() > total.Since/2) {
+			t.Fatalf("%v has been logged since %d, and not %d", e.Span(), e.Since(), got)
+		}
+	}
 	kept := table.Find(set, func(leaf *Summary) bool { return leaf.Since >= total.Since })
 	for _, e := range found {
 		if e.Since() == total.Since && !slices.Contains(kept, e) {
