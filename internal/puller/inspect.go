@@ -9,6 +9,7 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
@@ -131,7 +132,10 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 	for _, slice := range listed {
 		reach := &peerv1.Resolved{Slice: slice.Range, Ts: p.feed.Now()}
 		if within := subscribed.Clip(keys.FromProto(slice.Range)); len(within) > 0 {
-			reach.Ts, reach.CaughtUpTs, reach.Shards = p.feed.Resolved(within), p.feed.CaughtUp(within), p.feed.Count(keys.Set{within.Span()})
+			reach.Ts, reach.Shards = p.feed.Resolved(within), p.feed.Count(keys.Set{within.Span()})
+			if reach.CaughtUpTs = reach.Ts; reach.Ts != 0 && tso.Sub(p.feed.Now(), reach.Ts) > feed.ResolvedSpread {
+				reach.CaughtUpTs = p.feed.CaughtUp(within)
+			}
 		}
 		if !knowsTables && !schema.TableKeys.Intersect(keys.FromProto(slice.Range)).Empty() {
 			reach.Ts, reach.CaughtUpTs = 0, 0

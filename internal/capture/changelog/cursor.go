@@ -44,6 +44,7 @@ type Cursor struct {
 	highTS    uint64
 	turnBytes int
 	// These are work space.
+	bounds   bounds
 	turn     diskTurn
 	spans    map[*segment]scratch.Span
 	chunk    rows
@@ -241,7 +242,7 @@ func (c *Cursor) pickOrWeigh(b *block) (bytes int, allowed bool) {
 	}
 	c.takeFromDisk()
 	runs, runBytes := len(c.runs), c.runBytes
-	b.rows.pick(c.ranges, c.Above, c.take)
+	c.bounds.pick(b.rows, c.ranges, c.Above, c.take)
 	if bytes = c.runBytes; bytes == runBytes || c.MayHold(bytes) {
 		return bytes, true
 	}

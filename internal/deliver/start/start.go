@@ -153,6 +153,7 @@ func (s *Starter) plan(wanted keys.Set, heard []report) (starts keys.Timeline, a
 		needs := slices.DeleteFunc(slices.Clone(all), func(n need) bool { return !n.ranges.Overlaps(span) })
 		floor := stragglersBelow(needs, now)
 		awaited = awaited || slices.ContainsFunc(needs, func(n need) bool { return !n.heard && n.progress.TS > floor && n.stale(now) })
+		span = within.Span() // A new table costs nothing for the others in its slice.
 		meeting := func(set keys.Set, floor uint64) keys.Timeline {
 			timelines := []keys.Timeline{{{Range: span, TS: latest}}}
 			for _, n := range needs {

@@ -34,6 +34,8 @@ type term struct {
 	from, until uint64
 }
 
+func (t term) overlaps(from, to uint64) bool { return t.from <= to && t.until > from }
+
 // newSelection returns one as of the start of a history.
 func newSelection(all *schema.History, scope schema.Scope) *selection {
 	s := &selection{scope: scope, history: all.Until(all.From)}
@@ -126,14 +128,18 @@ func (s *selection) apply(commit schema.Commit) {
 // during returns the keys near span that are picked at any time from from to to.
 func (s *selection) during(from, to uint64, span keys.Range) keys.Set {
 	near := s.terms[sort.Search(len(s.terms), func(i int) bool { return s.terms[i].keys.End > span.Start }):]
-	return keysDuring(near[:sort.Search(len(near), func(i int) bool { return near[i].keys.Start >= span.End })], from, to)
+	near = near[:sort.Search(len(near), func(i int) bool { return near[i].keys.Start >= span.End })]
+	if slices.ContainsFunc(near, func(t term) bool { return t.overlaps(from, to) != (t.until == forever) }) {
+		return keysDuring(near, from, to)
+	}
+	return s.latest().Meeting(span) // Each probe asks, so these are not copied.
 }
 
 func keysDuring(terms []term, from, to uint64) keys.Set {
 	set := make(keys.Set, 0, len(terms))
 	for i, t := range terms {
 		isRepeat := i > 0 && terms[i-1].id == t.id && len(set) > 0 && set[len(set)-1] == t.keys
-		if t.from <= to && t.until > from && !isRepeat {
+		if t.overlaps(from, to) && !isRepeat {
 			set = append(set, t.keys)
 		}
 	}

@@ -28,7 +28,10 @@ func (s *Service) Select(ctx context.Context, sub *catalog.Subscription, leg *pu
 		return within, nil
 	default:
 		err = s.when(ctx, asked.FromTs, max(asked.FromTs, asked.ToTs, 1), func(k *known) {
-			set = set.Union(k.selection(sub.Tables).during(k.from, min(k.to, asked.ToTs), within.Span()))
+			earlier := set
+			if set = k.selection(sub.Tables).during(k.from, min(k.to, asked.ToTs), within.Span()); len(earlier) > 0 {
+				set = set.Union(earlier)
+			}
 		})
 		if status.Code(err) == codes.OutOfRange && leg.ProgressTs > asked.FromTs {
 			return nil, position.Changed() // A selection outlasts the positions on the way to its end, and so may begin before the GC hold.
