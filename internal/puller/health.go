@@ -52,13 +52,16 @@ func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1
 
 // declines returns why the legs in span should stay with their slice's owner, or nil.
 func (p *Puller) declines(span keys.Range, insists bool) error {
+	if p.firstCopies(p.member.View()).Contains(span.Start) {
+		return nil
+	}
 	own, subscribed := p.health.Of(p.config.Advertise), p.subscribed.Load()
 	noRoom := (p.headroom.LinkOverCapacity() || p.feed.Late() && !insists) && subscribed != nil && len(p.feed.Unfollowed(subscribed.Clip(span))) > 0
 	if !noRoom && (insists || !own.Late()) {
 		return nil
 	}
 	owner := p.sliceAt(span.Start).Pullers[0]
-	if p.firstCopies(p.member.View()).Contains(span.Start) || !own.Declines(p.health.Of(owner), noRoom) {
+	if !own.Declines(p.health.Of(owner), noRoom) {
 		return nil
 	}
 	return status.Errorf(codes.Unavailable, "the puller is behind, and leaves these keys to their owner %s", owner)

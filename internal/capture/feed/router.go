@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
-	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -203,9 +202,8 @@ func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
-	for _, s := range f.table.Find(asked, func(leaf *keyspace.Summary) bool { return leaf.States[lookingUp] > 0 }) {
+	for _, s := range f.table.InState(asked, lookingUp) {
 		switch {
-		case s.State() != lookingUp:
 		case unanswered.Overlaps(s.Span()):
 			f.backOffLocked(s, now)
 		case s.route.Shard != 0 && !now.Before(s.attempt.retrySameAt):

@@ -5,7 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -51,10 +50,8 @@ func (f *Feed) Unfollowed(set keys.Set) keys.Set {
 
 // unfollowedLocked returns a range for each entry, so neighbours may touch.
 func (f *Feed) unfollowedLocked(set keys.Set) (holes []keys.Range) {
-	for _, s := range f.table.Find(set, func(leaf *keyspace.Summary) bool { return leaf.States[unfollowed] > 0 }) {
-		if s.State() == unfollowed {
-			holes = append(holes, set.Clip(s.Span())...)
-		}
+	for _, s := range f.table.InState(set, unfollowed) {
+		holes = append(holes, set.Clip(s.Span())...)
 	}
 	return holes
 }

@@ -207,6 +207,24 @@ func (t *Table[E]) Find(set keys.Set, visit func(*Summary) bool) []E {
 	return found
 }
 
+// InState returns the entries that overlap set and are in that state. It compares only their keys.
+func (t *Table[E]) InState(set keys.Set, state State) (found []E) {
+	for c, ranges := range t.overlapping(set) {
+		from, to := 0, len(c.entries)
+		if summarize(c).States[state] == 0 {
+			continue
+		} else if ranges != nil {
+			from, to = slots(c, ranges.Span())
+		}
+		for _, e := range c.entries[from:to] {
+			if e.place().state == state && (ranges == nil || ranges.Overlaps(e.Span())) {
+				found = append(found, e)
+			}
+		}
+	}
+	return found
+}
+
 // Split adds right, to which s has just given the end of its range. It takes the timestamps and the state of s.
 func (t *Table[E]) Split(s, right E) {
 	p := s.place()

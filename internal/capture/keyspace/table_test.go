@@ -131,6 +131,12 @@ func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.
 	if got := table.Find(set, nil); !slices.Equal(got, found) {
 		t.Fatalf("found %d entries in %v, want %d", len(got), set, len(found))
 	}
+	for state := range Removed {
+		want := slices.DeleteFunc(slices.Clone(found), func(e *entry) bool { return e.State() != state })
+		if got := table.InState(set, state); !slices.Equal(got, want) {
+			t.Fatalf("found %d entries of state %d in %v, want %d", len(got), state, set, len(want))
+		}
+	}
 	counts, others := table.CountByClock(set)
 	for _, s := range found {
 		if clock := s.leaf.on[s.slot]; clock != 0 {

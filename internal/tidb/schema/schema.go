@@ -147,8 +147,12 @@ func (s *Schema) shareAll() {
 	}
 	for _, d := range s.databases {
 		for _, table := range d.tables {
-			d.own(table, nil)
+			d.claim(table)
 		}
+	}
+	// The others have the columns of one of these. A weak pointer to each of a million would double the work of every garbage collection.
+	for _, first := range s.shapes {
+		first.Table = Share(first.Table, nil)
 	}
 	s.shapes = nil
 }
@@ -321,9 +325,13 @@ func (d *database) defineTable(id int64, w change.Change, known shapes) {
 }
 
 func (d *database) own(table *Definition, earlier *fairfeedv1.Table) *Definition {
-	table.Database, table.Err = d.name, cmp.Or(table.Err, d.err)
+	d.claim(table)
 	table.Table = Share(table.Table, earlier)
 	return table
+}
+
+func (d *database) claim(table *Definition) {
+	table.Database, table.Err = d.name, cmp.Or(table.Err, d.err)
 }
 
 func unreadable(key []byte, name string, err error) error {
