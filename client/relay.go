@@ -13,6 +13,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
@@ -60,6 +61,7 @@ func (c *Client) Relay(
 
 	source := c.source(request.Name, memory)
 	source.Open, source.Sorting, source.Merge.Plain = c.openRelayed, sorting, true
+	source.RowsAsJSON = protocol.WantsJSON(ctx)
 	plan.Layout = c.conn.learn(plan.Layout)
 	err = source.Run(s.life, request, plan, pipeline.ToMessages(func(event *fairfeedv1.SubscribeResponse) error { return s.relay(event, send) }))
 	if s.life.Err() != nil {

@@ -246,6 +246,9 @@ func (c *consumer) printRows(event client.Event, changes iter.Seq[client.Change]
 		}
 		return nil
 	}
+	if !c.transactions { // Those have lines between their rows.
+		return c.printer.Rows(event, wanted)
+	}
 	for row, err := range event.Decode(wanted) {
 		if err != nil {
 			return err

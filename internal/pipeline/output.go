@@ -11,7 +11,7 @@ import (
 type Output struct {
 	// Changes takes encoded changes, which it may keep but not write to.
 	Changes func(encoded []byte) error
-	// Event takes everything else.
+	// Event takes everything else. It must keep no bytes of decoded rows.
 	Event func(*fairfeedv1.SubscribeResponse) error
 }
 

@@ -18,9 +18,9 @@ const (
 	rowsField, startTSField, commitTSField, moreField = 2, 3, 4, 5
 )
 
-// inTransactions keeps changes in held until a checkpoint covers them, and passes them on as transactions.
-func inTransactions(out Output, held *sorter.Sorter, typed bool) Output {
-	p := &packer{out: out, typed: typed}
+// inTransactions keeps changes in held until a checkpoint covers them, and passes them on as transactions. format is nil for keys.
+func inTransactions(out Output, held *sorter.Sorter, format appendRow) Output {
+	p := &packer{out: out, format: format}
 	var finished *fairfeedv1.SubscribeResponse
 	release := func(ts uint64) error {
 		defer held.DropThrough(ts)
@@ -70,8 +70,9 @@ func inTransactions(out Output, held *sorter.Sorter, typed bool) Output {
 // It writes the wire format itself, which spares several allocations for each transaction.
 type packer struct {
 	out     Output
-	typed   bool
+	format  appendRow
 	tracker row.Tracker
+	decoded row.Row
 	buffer  row.Buffer
 
 	// rows is what has not been packed of the transaction with these timestamps, or of a snapshot's rows.
@@ -92,16 +93,15 @@ func (p *packer) add(encoded []byte) error {
 		}
 	}
 	p.startTS, p.commitTS, p.snapshot = c.StartTS, c.CommitTS, snapshot
-	if snapshot || !p.typed {
+	if snapshot || p.format == nil {
 		p.rows = append(p.rows, encoded...)
 		return nil
 	}
-	var decoded row.Row
 	p.buffer.Reset()
-	if err := p.tracker.Current().Decode(&decoded, &p.buffer, &c); err != nil {
+	if err := p.tracker.Current().Decode(&p.decoded, &p.buffer, &c); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	p.rows = row.AppendField(p.rows, rowsField, &decoded)
+	p.rows = p.format(p.rows, rowsField, &p.decoded)
 	return nil
 }
 

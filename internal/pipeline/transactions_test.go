@@ -38,7 +38,7 @@ func playSorted(t *testing.T, diskBytes int64, script ...string) (string, error)
 		}
 		got = append(got, strings.TrimPrefix(text, "transactions "))
 		return err
-	}), held, false)
+	}), held, nil)
 	var err error
 	for i := 0; i < len(script) && err == nil; i++ {
 		c, kib, event := change.Change{Op: fairfeedv1.Change_PUT}, 0, new(fairfeedv1.SubscribeResponse)

@@ -9,6 +9,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
+	"github.com/fairfeed/fairfeed/internal/base/protocol"
 	"github.com/fairfeed/fairfeed/internal/control/lease"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
@@ -64,7 +65,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	}
 	source := pipeline.Source{
 		Merge: merge.Config{Ranges: g.shareRanges, Cluster: cluster, Zone: cluster.zone, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0},
-		Open:  g.consumers.open, Sorting: g.sorting, Narrow: g.narrow,
+		Open:  g.consumers.open, Sorting: g.sorting, Narrow: g.narrow, RowsAsJSON: protocol.WantsJSON(ctx),
 	}
 	run := func(send lease.Send) error { return source.Run(ctx, request, plan, pipeline.ToMessages(send)) }
 	if request.Peek || request.Protocol != 0 {

@@ -27,8 +27,10 @@ type Blocks[B any] struct {
 
 type task[B any] struct {
 	block *B
-	done  chan error
+	done  chan outcome
 }
+
+type outcome struct{ err error }
 
 // New returns idle ones. emit must leave a block ready to be filled again.
 func New[B any](work, emit func(*B) error) *Blocks[B] {
@@ -47,9 +49,9 @@ func (b *Blocks[B]) Filling() *B {
 
 // Submit starts the work on the block that was being filled. It emits those that are done, and waits if too many are not.
 func (b *Blocks[B]) Submit() error {
-	next := task[B]{b.Filling(), make(chan error, 1)}
+	next := task[B]{b.Filling(), make(chan outcome, 1)}
 	b.filling, b.working = nil, append(b.working, next)
-	go func() { next.done <- contain.Run(func() error { return b.work(next.block) }) }()
+	go func() { next.done <- outcome{contain.Run(func() error { return b.work(next.block) })} }()
 	for len(b.working) > 0 && (len(b.working) > b.limit || len(b.working[0].done) > 0) {
 		if err := b.emitOldest(); err != nil {
 			return err
@@ -61,8 +63,8 @@ func (b *Blocks[B]) Submit() error {
 // Drain emits every block. The caller works on the last, so a quiet stream waits for no other goroutine.
 func (b *Blocks[B]) Drain() error {
 	if b.filling != nil {
-		last := task[B]{b.filling, make(chan error, 1)}
-		last.done <- b.work(last.block)
+		last := task[B]{b.filling, make(chan outcome, 1)}
+		last.done <- outcome{b.work(last.block)}
 		b.filling, b.working = nil, append(b.working, last)
 	}
 	for len(b.working) > 0 {
@@ -78,7 +80,7 @@ func (b *Blocks[B]) Drain() error {
 func (b *Blocks[B]) emitOldest() error {
 	oldest := b.working[0]
 	b.peak, b.working = max(b.peak, len(b.working)), b.working[1:]
-	if err := <-oldest.done; err != nil {
+	if err := (<-oldest.done).err; err != nil {
 		return err
 	}
 	b.free = append(b.free, oldest.block)

@@ -13,6 +13,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/ordered"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -38,6 +39,7 @@ type Printer struct {
 	format Format
 	buffer []byte
 	time   timeText
+	blocks *ordered.Blocks[block]
 
 	// These belong to the write in progress, if there is one.
 	writing chan error
@@ -241,7 +243,12 @@ func (p *Printer) end() {
 		p.buffer = append(p.buffer, '}')
 	}
 	p.buffer = append(p.buffer, '\n')
-	if len(p.buffer) >= sendBytes {
+	p.sendIfFull()
+}
+
+// sendIfFull leaves a block's lines, which have no writer of their own.
+func (p *Printer) sendIfFull() {
+	if len(p.buffer) >= sendBytes && p.out != nil {
 		_ = p.Send() // A failure is kept for the caller.
 	}
 }

@@ -6,30 +6,21 @@ import (
 	"math"
 	"testing"
 
-	"google.golang.org/protobuf/encoding/prototext"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
-// The library writes every field, so this also fails if Change or Row gains one.
+// The library writes every field, so this also fails if Change gains one.
 func TestChangesAreWrittenAsTheLibraryWould(t *testing.T) {
 	changes := []*fairfeedv1.Change{
 		{Key: []byte("\xff\xfe\x00\"<"), CommitTs: math.MaxUint64, Op: fairfeedv1.Change_PUT, Value: []byte("new"), PreviousValue: []byte("\xfb\xff")},
 		{Key: []byte("k"), StartTs: 1, CommitTs: 2, Op: fairfeedv1.Change_DELETE},
 		{Op: fairfeedv1.Change_SNAPSHOT},
 	}
-	row := new(fairfeedv1.Row)
-	const values = `values [{}, {int: -5}, {uint: 18446744073709551615}, {float: 0.1}, {float: 3.4e38}, {double: 1e20}, {double: -1e-300}, {double: 0}]
-		previous_values [{text: "\"é<\n\001\\"}, {text: ""}, {binary: "\377"}]`
-	if err := prototext.Unmarshal([]byte(`table_id: 7 key: "k" op: UPDATE commit_ts: 9 `+values), row); err != nil {
-		t.Fatal(err)
-	}
-	rows := []*fairfeedv1.Row{row, {PartitionId: 8, StartTs: 1}}
 	for n := range len(changes) + 1 {
-		transactions := &fairfeedv1.Transactions{Transactions: []*fairfeedv1.Transaction{{Changes: changes[:n], StartTs: 1, CommitTs: 2}, {Rows: rows, More: true}}}
+		transactions := &fairfeedv1.Transactions{Transactions: []*fairfeedv1.Transaction{{Changes: changes[:n], StartTs: 1, CommitTs: 2}, {More: true}}}
 		for _, event := range []*fairfeedv1.SubscribeResponse{
 			{Event: &fairfeedv1.SubscribeResponse_Changes{Changes: &fairfeedv1.Changes{Changes: changes[:n]}}},
-			{Event: &fairfeedv1.SubscribeResponse_Rows{Rows: &fairfeedv1.Rows{Rows: rows}}},
+			{Event: &fairfeedv1.SubscribeResponse_Rows{Rows: new(fairfeedv1.Rows)}},
 			{Event: &fairfeedv1.SubscribeResponse_Transactions{Transactions: transactions}},
 		} {
 			line := map[string]any{"result": event}

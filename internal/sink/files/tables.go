@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"maps"
 	"path"
 	"slices"
 	"sync/atomic"
@@ -18,15 +19,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
-	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 const (
 	tablesFolder = "tables"
-	// concurrentPiles is how many files a part encodes at once.
-	concurrentPiles = 3
 	// longestFolder leaves room below the 255 bytes that file systems allow.
 	longestFolder = 200
 	// At either of these on disk, the tables are written however few rows they have.
@@ -43,19 +41,21 @@ type tableWriter struct {
 	defined           []destination.Schema
 	changed, narrowed map[int64]bool
 
-	// A file has the rows of one table or partition, and a stream those of many in any order. An open file
-	// for each would take too much memory, so their rows wait in piles, and each file is written in one go.
-	piles    *sorter.Piles
+	piles *sorter.Piles
+	// open has the encoders that take more rows.
+	open     map[int64]*encoder
+	slots    encoderSlots
 	encoders contain.Group
-	// written has the files of each pile, in order. They belong to its goroutine until that ends.
+	// written has the files of each encoder, in order. They belong to its goroutine until that ends.
 	written   []*marker
 	fileCount atomic.Int64
 }
 
 func newTableWriter(w *writer) *tableWriter {
-	t := &tableWriter{writer: w, changed: map[int64]bool{}, narrowed: map[int64]bool{}, piles: sorter.NewPiles(w.part.Memory, w.part.Disk)}
-	t.encoders.SetLimit(concurrentPiles)
-	return t
+	return &tableWriter{
+		writer: w, changed: map[int64]bool{}, narrowed: map[int64]bool{},
+		piles: sorter.NewPiles(w.part.Memory, w.part.Disk), open: map[int64]*encoder{}, slots: newEncoderSlots(),
+	}
 }
 
 // Passes lets a marker have rows from before its schema, which readers apply first. So that must not take those rows away.
@@ -93,7 +93,7 @@ func lacksColumns(table, other *fairfeedv1.Table) bool {
 func (t *tableWriter) Define(s destination.Schema) error {
 	for _, c := range s.Changes {
 		if t.format == parquetFormat {
-			t.writePiles(schema.PhysicalIDs(c.Before)...)
+			t.endFiles(schema.PhysicalIDs(c.Before)...)
 		}
 		if lacksColumns(c.After, c.Before) {
 			t.narrowed[c.Before.Id] = true
@@ -127,55 +127,22 @@ func (t *tableWriter) Write(changes iter.Seq[change.Change]) error {
 		pileBytes, err := t.piles.Add(id, &c)
 		// A disk that is full or failing costs only smaller files.
 		if onDisk, extents := t.piles.OnDisk(); err != nil || extents >= mostExtents || extents > 0 && onDisk >= min(mostSpillBytes, t.part.Disk.Limit()/8) {
-			t.writePiles(t.piles.IDs()...)
-		} else if pileBytes >= t.fileBytes {
-			t.writePiles(id)
+			t.endAllFiles()
+		} else if pileBytes >= min(busyBytes, t.fileBytes) {
+			t.offer(id, pileBytes)
 		}
 	}
 	return context.Cause(t.ctx)
 }
 
-func (t *tableWriter) writePiles(ids ...int64) {
-	for _, id := range ids {
-		if pile := t.piles.Take(id); pile != nil {
-			t.changed[id] = true
-			t.writePile(pile)
-		}
-	}
-}
-
-// writePile makes files of a pile, in the background.
-func (t *tableWriter) writePile(p *sorter.Pile) {
-	table, decoder := t.decoder.Table(p.ID), t.decoder
-	stem := path.Join(folderOf(table), t.chain.stem(t.next.Sequence))
-	files := cutter{to: t.writer, into: new(marker), name: func() listed {
-		return listed{Path: fmt.Sprintf("%s-%d-%05d.%s", stem, t.part.Session, t.fileCount.Add(1)-1, t.format), PhysicalID: p.ID}
-	}}
-	t.written = append(t.written, files.into)
-	t.encoders.Go(func() error {
-		defer p.Release()
-		if t.ctx.Err() != nil {
-			return context.Cause(t.ctx)
-		}
-		if t.format == parquetFormat {
-			files.rows = newLayoutWriter(newTableLayout(table, decoder), codecs[t.compression], p.Bytes)
-		} else {
-			files.rows = &lineWriter{encoder: &encoding.RowEncoder{Tables: decoder}}
-		}
-		err := files.end(p.Read(files.writeAll))
-		for i := range files.into.LeftOut {
-			files.into.LeftOut[i].PhysicalID = p.ID
-		}
-		if err != nil {
-			t.fail(err)
-		}
-		return err
-	})
+func (t *tableWriter) endAllFiles() {
+	t.endFiles(slices.Collect(maps.Keys(t.open))...)
+	t.endFiles(t.piles.IDs()...)
 }
 
 // collect puts all that has been written in the next marker.
 func (t *tableWriter) collect() error {
-	t.writePiles(t.piles.IDs()...)
+	t.endAllFiles()
 	err := t.encoders.Wait()
 	for _, m := range t.written {
 		t.next.Files, t.next.LeftOut = append(t.next.Files, m.Files...), append(t.next.LeftOut, m.LeftOut...)
