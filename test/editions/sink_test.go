@@ -44,7 +44,7 @@ func (w *world) swapPlaces() {
 func (w *world) moveSink() {
 	w.logf("move the sink")
 	sub, ts := w.subscription(), w.slowestAcknowledged()
-	must(w.catalog.MoveSink(w.ctx, sub, sinkURI, "", sub.WantsRows(), sub.WantsRows() && w.oneIn(2), must(w.census(w.ctx, w.followed))))
+	must(w.catalog.MoveSink(w.ctx, sub, catalog.Move{URI: sinkURI}, sub.WantsRows(), sub.WantsRows() && w.oneIn(2), must(w.census(w.ctx, w.followed))))
 	w.swapPlaces()
 	w.promise(everything, absent)
 	w.promiseSnapshot(ts)
@@ -54,7 +54,7 @@ func (w *world) moveSink() {
 func (w *world) changeAddress() {
 	w.logf("change the sink's address")
 	ts := w.slowestAcknowledged()
-	must(w.catalog.MoveSink(w.ctx, w.subscription(), sinkURI, "", false, false, admission.Census{}))
+	must(w.catalog.MoveSink(w.ctx, w.subscription(), catalog.Move{URI: sinkURI}, false, false, admission.Census{}))
 	w.promiseReplay(ts, ts)
 }
 

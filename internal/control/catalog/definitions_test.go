@@ -225,7 +225,7 @@ func TestAMoveFillsAReplicaThatBeganWithNoSnapshotThoughItsHistoryIsGone(t *test
 	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "mysql://old/?adopt=true")
 	w.fake.Collect(w.fake.Advance(time.Hour))
 	const uri = "mysql://new/?adopt=true"
-	must(w.MoveSink(w.ctx, w.Cached("shop"), uri, "", w.Cached("shop").WantsRowsAt(uri), true, admission.Census{}))
+	must(w.MoveSink(w.ctx, w.Cached("shop"), Move{URI: uri}, w.Cached("shop").WantsRowsAt(uri), true, admission.Census{}))
 	w.wantRowsOf(1, 2, 3, 4)
 }
 

@@ -24,7 +24,7 @@ func TestASinkKnowsOfNoEmptyValuesOnlyIfItHasSeenAll(t *testing.T) {
 		"a replay":            func() { must(w.Seek(w.ctx, sub, sub.StartTS, false, none)) },
 		"a time with no sink": func() { must(w.SinkState.SetSink(w.ctx, must(w.SinkState.SetSink(w.ctx, sub, "")), topicURI)) },
 	} {
-		must(w.SinkState.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, topicURI, "", true, true, none)), topicURI))
+		must(w.SinkState.SetSink(w.ctx, must(w.MoveSink(w.ctx, sub, Move{URI: topicURI}, true, true, none)), topicURI))
 		expect("a snapshot", true)
 		step()
 		expect(name, false)

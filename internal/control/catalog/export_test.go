@@ -48,7 +48,7 @@ func TestAnImportLeavesALaterMoveAlone(t *testing.T) {
 	w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}})
 	tuesday := must(w.Export(w.ctx))
 	check(t, w.Delete(w.ctx, "orders"))
-	moved := must(w.MoveSink(w.ctx, must(w.Import(w.ctx, monday, noCensus))[0], "file:new", "", true, true, admission.Census{}))
+	moved := must(w.MoveSink(w.ctx, must(w.Import(w.ctx, monday, noCensus))[0], Move{URI: "file:new"}, true, true, admission.Census{}))
 	if sub := must(w.Import(w.ctx, tuesday, noCensus))[0]; sub.Epoch != moved.Epoch {
 		t.Errorf("it has gone back to %s", sub.Options().Sink)
 	}

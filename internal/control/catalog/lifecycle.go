@@ -100,16 +100,13 @@ func (c *Catalog) SeekRolling(ctx context.Context, sub *Subscription, ts uint64,
 
 // MoveSink gives a subscription another destination, and in the same write starts a new generation at the acknowledged
 // position. So the destination gets the whole of a generation, with its snapshot if it has one, and else the rows that are still owed.
-func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, uri, place string, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
-	move := &command.Move{URI: uri, Place: subscription.PlaceFor(uri, place), EveryRow: checked.IsReplicaAt(uri)}
-	return c.seek(ctx, command.Seek{Checked: checked, Move: move, Snapshot: snapshot, Rolling: rolling, Census: census})
+func (c *Catalog) MoveSink(ctx context.Context, checked *Subscription, move Move, snapshot, rolling bool, census admission.Census) (*Subscription, error) {
+	move.Place, move.EveryRow = subscription.PlaceFor(move.URI, move.Place), move.EveryRow || checked.IsReplicaAt(move.URI)
+	return c.seek(ctx, command.Seek{Checked: checked, Move: &move, Snapshot: snapshot, Rolling: rolling, Census: census})
 }
 
-// MoveSinkWithRows is MoveSink with an exact snapshot of every key, for readers who follow the move with the copies that they have.
-func (c *Catalog) MoveSinkWithRows(ctx context.Context, checked *Subscription, uri, place string, census admission.Census) (*Subscription, error) {
-	move := &command.Move{URI: uri, Place: subscription.PlaceFor(uri, place), EveryRow: true}
-	return c.seek(ctx, command.Seek{Checked: checked, Move: move, Snapshot: true, Census: census})
-}
+// Move is a sink's new destination.
+type Move = command.Move
 
 func (c *Catalog) seek(ctx context.Context, s command.Seek) (*Subscription, error) {
 	s.List = s.Checked.NewList

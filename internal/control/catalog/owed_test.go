@@ -55,7 +55,7 @@ func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 		},
 		"a seek forward": func(w *world, sub *Subscription) { must(w.Seek(w.ctx, sub, 0, false, admission.Census{})) },
 		"a move": func(w *world, sub *Subscription) {
-			must(w.MoveSink(w.ctx, sub, topicURI+"2", "", false, false, admission.Census{}))
+			must(w.MoveSink(w.ctx, sub, Move{URI: topicURI + "2"}, false, false, admission.Census{}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,7 +80,7 @@ func TestANewGenerationWithNoSnapshotOwesWhatTheLastDid(t *testing.T) {
 func TestAMoveInAnExactSnapshotLeavesItExact(t *testing.T) {
 	w := newWorld(t)
 	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_SNAPSHOT, span("a", "z"))
-	must(w.MoveSink(w.ctx, sub, topicURI+"2", "", false, false, admission.Census{}))
+	must(w.MoveSink(w.ctx, sub, Move{URI: topicURI + "2"}, false, false, admission.Census{}))
 	if start := w.wantDuties("orders", sub.Ranges, sub.Ranges); start.Rolling || start.At.TS != sub.StartTS {
 		t.Errorf("it begins with %+v", start)
 	}
@@ -108,14 +108,14 @@ func TestAMoveBeginsAtWhatEtcdHasAndNotAtTheCache(t *testing.T) {
 	checked := must(w.TakeOverSink(w.ctx, "orders", 0, func(*Subscription) error { return nil }))
 	other, acked := w.deaf(), w.fake.Advance(time.Minute)
 	check(t, w.Ack(w.ctx, "orders", token(checked, 0, acked)))
-	moved := must(other.MoveSink(w.ctx, other.Cached("orders"), topicURI+"2", "", false, false, admission.Census{}))
+	moved := must(other.MoveSink(w.ctx, other.Cached("orders"), Move{URI: topicURI + "2"}, false, false, admission.Census{}))
 	if moved.StartTS != acked {
 		t.Errorf("it begins at %d, and %d was acknowledged", moved.StartTS, acked)
 	}
 
 	// Beginning where it had been would undo the seek.
 	must(w.Seek(w.ctx, must(w.Refresh(w.ctx, "orders")), checked.StartTS, false, admission.Census{}))
-	_, err := other.MoveSink(w.ctx, moved, topicURI+"3", "", false, false, admission.Census{})
+	_, err := other.MoveSink(w.ctx, moved, Move{URI: topicURI + "3"}, false, false, admission.Census{})
 	wantError(t, err, codes.Aborted, "try again")
 }
 
@@ -139,7 +139,7 @@ func TestASeekAfterALossOfDataOwesEveryRow(t *testing.T) {
 	sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 	w.settle("orders")
 	check(t, w.FailLost(w.ctx, span("c", "d"), w.fake.Advance(time.Second), "the store lost them"))
-	_, err := w.MoveSink(w.ctx, w.Cached("orders"), topicURI+"2", "", false, false, admission.Census{})
+	_, err := w.MoveSink(w.ctx, w.Cached("orders"), Move{URI: topicURI + "2"}, false, false, admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "the store lost them")
 	must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{}))
 	w.wantDuties("orders", sub.Ranges, sub.Ranges)

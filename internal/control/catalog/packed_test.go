@@ -56,7 +56,7 @@ func TestAnExportThatAnEarlierProgramSavesImportsWhole(t *testing.T) {
 		w.createSink("sink", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
 		w.change(Change{Name: "sink", Add: keys.Set{span("x", "z")}, Remove: keys.Set{span("a", "c")}})
 		sub := must(w.SinkState.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "first", Partitions: 5}, func(*Subscription) error { return nil }))
-		must(w.MoveSink(w.ctx, sub, topicURI+"2", "", true, true, admission.Census{}))
+		must(w.MoveSink(w.ctx, sub, Move{URI: topicURI + "2"}, true, true, admission.Census{}))
 		must(w.SinkState.BindSink(w.ctx, "sink", &fairfeedv1.SinkIdentity{Place: "second", Partitions: 3}, func(*Subscription) error { return nil }))
 		whole := must(w.Export(w.ctx))
 		saved := proto.CloneOf(whole)

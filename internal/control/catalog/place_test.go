@@ -39,7 +39,7 @@ func TestEachKeyOfAPlaceHasOneWriter(t *testing.T) {
 
 	_, create := w.Create(w.ctx, sinkHere("third", fairfeedv1.SubscriptionSpec_NOW, shared...), admission.Census{})
 	_, change := w.Change(w.ctx, Change{Name: "second", Add: shared}, noCensus)
-	_, move := w.MoveSink(w.ctx, elsewhere, topicURI, "here", true, true, admission.Census{})
+	_, move := w.MoveSink(w.ctx, elsewhere, Move{URI: topicURI, Place: "here"}, true, true, admission.Census{})
 	export.Claim = true
 	_, restore := w.Import(w.ctx, export, noCensus)
 	for _, err := range []error{create, change, move, restore} {
@@ -70,7 +70,7 @@ func TestASinkIsRefilledIfAnotherHasHadItsKeysMeanwhile(t *testing.T) {
 	for name, meanwhile := range map[string]func(*world){
 		"and was deleted": func(w *world) { check(w.t, w.Delete(w.ctx, "other")) },
 		"and has moved": func(w *world) {
-			must(w.MoveSink(w.ctx, w.Cached("other"), topicURI, "there", true, true, admission.Census{}))
+			must(w.MoveSink(w.ctx, w.Cached("other"), Move{URI: topicURI, Place: "there"}, true, true, admission.Census{}))
 		},
 		"and has cleared them": func(w *world) {
 			w.change(Change{Name: "other", Remove: keys.Set{span("a", "m")}})
@@ -129,7 +129,7 @@ func TestASinkThatFindsItsKeysTakenAtItsPlaceIsHeldUntilItMoves(t *testing.T) {
 	if _, isHeld := w.Owner.Withheld(w.Cached("late")); !isHeld {
 		t.Error("its status does not say so")
 	}
-	must(w.MoveSink(w.ctx, w.Cached("late"), topicURI, "there", true, true, admission.Census{}))
+	must(w.MoveSink(w.ctx, w.Cached("late"), Move{URI: topicURI, Place: "there"}, true, true, admission.Census{}))
 	w.settle("late")
 	w.settle("first")
 }
@@ -183,6 +183,6 @@ func TestAMoveThatAnotherUpdateHasOvertakenIsRefused(t *testing.T) {
 	w := newWorld(t)
 	checked := w.createAt("orders", span("a", "z"))
 	must(w.SinkState.SetSink(w.ctx, checked, topicURI))
-	_, err := w.MoveSink(w.ctx, checked, topicURI, "there", true, true, admission.Census{})
+	_, err := w.MoveSink(w.ctx, checked, Move{URI: topicURI, Place: "there"}, true, true, admission.Census{})
 	wantError(t, err, codes.Aborted, "changed meanwhile")
 }

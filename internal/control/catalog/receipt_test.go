@@ -59,7 +59,7 @@ func TestReceiptsOutlastAllButARefill(t *testing.T) {
 	for name, refill := range map[string]func(sinkWorld){
 		"a snapshot": func(w sinkWorld) { must(w.SeekRolling(w.ctx, w.sub(), 0, admission.Census{})) },
 		"a move": func(w sinkWorld) {
-			must(w.MoveSink(w.ctx, w.sub(), "file:other", "", false, false, admission.Census{}))
+			must(w.MoveSink(w.ctx, w.sub(), Move{URI: "file:other"}, false, false, admission.Census{}))
 		},
 		"an import": func(w sinkWorld) {
 			w.change(Change{Name: "orders", Rescan: keys.Set{span("a", "b")}})
@@ -150,7 +150,7 @@ func TestOnlyAMoveForgetsTheMarkersNumbers(t *testing.T) {
 			if step(w, export); !slices.Equal(w.usedNumbers(), []uint64{12, 15}) {
 				t.Errorf("the parts are said to have used %d", w.usedNumbers())
 			}
-			if must(w.MoveSink(w.ctx, w.sub(), "file:other", "", false, false, admission.Census{})); slices.Max(w.usedNumbers()) != 0 {
+			if must(w.MoveSink(w.ctx, w.sub(), Move{URI: "file:other"}, false, false, admission.Census{})); slices.Max(w.usedNumbers()) != 0 {
 				t.Errorf("at a new place they are said to have used %d", w.usedNumbers())
 			}
 		})

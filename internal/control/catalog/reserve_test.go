@@ -34,7 +34,7 @@ func TestAReservationOutlastsAllButItsPlace(t *testing.T) {
 	w.wantCeiling(16)
 	w.reimport(false)
 	w.wantCeiling(16)
-	must(w.MoveSink(w.ctx, w.sub(), "file:other", "", false, false, admission.Census{}))
+	must(w.MoveSink(w.ctx, w.sub(), Move{URI: "file:other"}, false, false, admission.Census{}))
 	w.bind("another")
 	w.wantCeiling(0)
 }
@@ -45,7 +45,7 @@ func TestAReplicasStepsAreNoFileSinksMarkers(t *testing.T) {
 	if dues := must(w.SinkState.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 1<<58 {
 		t.Errorf("the replica is due %+v", dues)
 	}
-	must(w.MoveSink(w.ctx, w.Cached("shop"), "file:shop", "", false, false, admission.Census{}))
+	must(w.MoveSink(w.ctx, w.Cached("shop"), Move{URI: "file:shop"}, false, false, admission.Census{}))
 	if dues := must(w.SinkState.Dues(w.ctx, w.Cached("shop"))); dues[0].Ceiling != 0 {
 		t.Errorf("the folder is due %+v", dues)
 	}

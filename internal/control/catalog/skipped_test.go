@@ -27,10 +27,10 @@ func TestSkippedRowsAreRememberedUntilASnapshotOfAll(t *testing.T) {
 			return w.Seek(w.ctx, s, s.StartTS, false, none)
 		}, false},
 		"a bare move": {func(w *world, s *Subscription) (*Subscription, error) {
-			return w.MoveSink(w.ctx, s, topicURI+"2", "", false, false, none)
+			return w.MoveSink(w.ctx, s, Move{URI: topicURI + "2"}, false, false, none)
 		}, true},
 		"a full move": {func(w *world, s *Subscription) (*Subscription, error) {
-			return w.MoveSink(w.ctx, s, topicURI+"2", "", true, true, none)
+			return w.MoveSink(w.ctx, s, Move{URI: topicURI + "2"}, true, true, none)
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -43,7 +43,7 @@ func TestNoDefaultSendsOldRowsToASubscriptionThatBeganWithoutThem(t *testing.T) 
 		"more parts": func(w *world) { w.change(Change{Name: "s", Parts: 3}) },
 		"more keys":  func(w *world) { w.change(Change{Name: "s", Add: more}) },
 		"a move": func(w *world) {
-			must(w.MoveSink(w.ctx, w.Cached("s"), topicURI+"2", "", w.Cached("s").WantsRows(), true, admission.Census{}))
+			must(w.MoveSink(w.ctx, w.Cached("s"), Move{URI: topicURI + "2"}, w.Cached("s").WantsRows(), true, admission.Census{}))
 		},
 		"a seek, an import and more parts": func(w *world) {
 			must(w.Seek(w.ctx, w.Cached("s"), 0, false, admission.Census{}))

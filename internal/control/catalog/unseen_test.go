@@ -112,7 +112,7 @@ func TestNoScanIsOfferedOnceAnEarlierReleaseHasSkippedChanges(t *testing.T) {
 	sub := w.storeAsReleased(&catalogv1.Departure{Ts: left, Skipped: true})
 	_, err := w.Seek(w.ctx, sub, sub.StartTS, true, admission.Census{})
 	wantError(t, err, codes.FailedPrecondition, "new topics")
-	if remedy := w.unseenRemedy(must(w.MoveSinkWithRows(w.ctx, sub, tablesURI+"2", "", admission.Census{}))); remedy != "" {
+	if remedy := w.unseenRemedy(must(w.MoveSink(w.ctx, sub, Move{URI: tablesURI + "2", EveryRow: true}, true, false, admission.Census{}))); remedy != "" {
 		t.Errorf("with new topics it asks to %s", remedy)
 	}
 }

@@ -60,21 +60,13 @@ func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSp
 	return s.cfg.Sinks.Check(ctx, spec, id)
 }
 
-// bindFolder stores the folder on which all runners have just agreed. The first to run the sink may be a later one, with no mount.
-func (s *Service) bindFolder(ctx context.Context, sub *catalog.Subscription, found *peerv1.CheckSinkResponse) {
-	if !sub.SinkKind().IsFolder || found.GetPlace() == "" {
-		return
-	}
-	_, version := sub.Sink()
-	_, err := s.cfg.Catalog.SinkState.BindSink(ctx, sub.Name, &fairfeedv1.SinkIdentity{Place: found.Place, Shape: found.Shape}, func(now *catalog.Subscription) error {
-		if _, latest := now.Sink(); now.ID != sub.ID || latest != version {
-			return status.Error(codes.Aborted, "the sink has changed")
-		}
+// folderOf returns the folder on which all runners have just agreed, or nil. It is stored with
+// the command, since the first to run the sink may be a later one, with no mount.
+func folderOf(uri string, found *peerv1.CheckSinkResponse) *fairfeedv1.SinkIdentity {
+	if !sinkkind.Of(uri).IsFolder || found.GetPlace() == "" {
 		return nil
-	})
-	if err != nil { // The command has taken effect, and the first runner stores what it finds.
-		s.cfg.Logger.Warn("could not store which folder a sink has", "subscription", sub.Name, "error", err)
 	}
+	return &fairfeedv1.SinkIdentity{Place: found.Place, Shape: found.Shape}
 }
 
 // checkClear refuses a request that clears keys, as every snapshot does, if the sink would stop at that.
@@ -210,7 +202,8 @@ func (s *Service) wentOnWithout(sub *catalog.Subscription, epoch uint64) bool {
 
 // moveSink gives the new destination the kind of snapshot that the subscription was created with, or has had since.
 func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, req *fairfeedv1.UpdateSubscriptionRequest, found *peerv1.CheckSinkResponse) error {
-	uri, place := req.GetSink(), found.Place
+	uri := req.GetSink()
+	move := catalog.Move{URI: uri, Place: found.Place, Folder: folderOf(uri, found), EveryRow: req.Snapshot}
 	snapshot := req.Snapshot || !req.ChangesOnly && sub.WantsRowsAt(uri)
 	rolling := snapshot && !req.Snapshot && sub.Options().Start != fairfeedv1.SubscriptionSpec_SNAPSHOT
 	if err := s.checkClear(ctx, uri, snapshot); err != nil {
@@ -228,16 +221,12 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, req *
 	}
 	if err == nil {
 		sub, err = afterClears(ctx, func() (*catalog.Subscription, error) {
-			if req.Snapshot {
-				return s.cfg.Catalog.MoveSinkWithRows(ctx, sub, uri, place, census)
-			}
-			return s.cfg.Catalog.MoveSink(ctx, sub, uri, place, snapshot, rolling, census)
+			return s.cfg.Catalog.MoveSink(ctx, sub, move, snapshot, rolling, census)
 		})
 	}
 	if err != nil {
 		return s.refuse(err)
 	}
-	s.bindFolder(ctx, sub, found)
 	s.cfg.Logger.Info("moved a sink to another destination", "subscription", sub.Name, "generation", sub.Generation, "snapshot", snapshot)
 	return nil
 }

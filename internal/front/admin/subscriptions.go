@@ -53,7 +53,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err != nil {
 		return nil, s.refuse(err)
 	}
-	spec.SinkPlace = found.GetPlace()
+	spec.SinkPlace, spec.Folder = found.GetPlace(), folderOf(spec.Options.Sink, found)
 	if err := s.checkClear(ctx, spec.Options.Sink, spec.Snapshot() && !req.Preview); err != nil { // Its topic may not exist yet.
 		return nil, s.refuse(err)
 	}
@@ -82,7 +82,6 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if req.Preview {
 		return s.previewCreate(ctx, sub, listed)
 	}
-	s.bindFolder(ctx, sub, found)
 	s.cfg.Logger.Info("created a subscription", "subscription", sub.Name, "ranges", len(sub.Ranges), "start_ts", sub.StartTS)
 	out := s.describeAccepted(ctx, sub)
 	out.ListChange = listed

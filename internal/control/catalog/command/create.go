@@ -54,6 +54,7 @@ func (c Creation) Plan(_ context.Context, before subscription.Standing, env Env)
 		Priority:          options.Priority,
 		Sessions:          make([]uint64, options.Parts),
 		SinkPlace:         subscription.PlaceFor(options.Sink, spec.SinkPlace),
+		SinkIdentity:      spec.Folder,
 		HasPredecessor:    c.HasPredecessor,
 	}
 	subscription.GiveKey(head)

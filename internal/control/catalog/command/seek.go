@@ -36,6 +36,8 @@ type Seek struct {
 type Move struct {
 	// Place is the topic or the receiver that URI leads to.
 	URI, Place string
+	// Folder is the identity of the destination, if that is a folder.
+	Folder *fairfeedv1.SinkIdentity
 	// EveryRow has its snapshot include the keys that took only changes.
 	EveryRow bool
 }
@@ -238,7 +240,7 @@ func (s Seek) complete(head *catalogv1.Head, e subscription.Standing, next *subs
 	if s.Move != nil {
 		subscription.LeaveTopic(head)
 		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // This destination is the latest word.
-		head.SinkIdentity, head.SinkPlace, head.SinkLacks = nil, s.Move.Place, ""
+		head.SinkIdentity, head.SinkPlace, head.SinkLacks = s.Move.Folder, s.Move.Place, ""
 		head.SinkReceipts = &fairfeedv1.SinkReceipts{Epoch: head.AcceptTs, MovedAt: head.AcceptTs}
 		if err := s.Checked.SetSink(head, s.Move.URI); err != nil {
 			return err

@@ -48,6 +48,8 @@ type Spec struct {
 	Options *fairfeedv1.SubscriptionSpec
 	// SinkPlace is where its sink's URI leads, if that has been tried.
 	SinkPlace string
+	// Folder is the identity of its sink's destination, if that is a folder.
+	Folder *fairfeedv1.SinkIdentity
 	// Claim takes the name, and the keys at that place, from any other catalog.
 	Claim bool
 	// List is what its rules were resolved to.
