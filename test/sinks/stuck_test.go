@@ -83,10 +83,10 @@ func TestAFileSinkGetsPastATransactionLargerThanItsDisk(t *testing.T) {
 	t.Parallel()
 	r := startRig(t, "testdata/sink-source.yaml", []string{
 		"writes=[]", "subscriptions=[]", "store.shards=20", "store.data=[{range: [0, 20], rows_per_shard: 10, value_bytes: [[16384, 1]]}]",
-		"timeline=[{at_s: 2, do: transaction, range: [0, 20], rows: 4000, open_s: 1, outcome: commit}]",
+		"timeline=[{at_s: 2, do: transaction, range: [0, 20], rows: 6000, open_s: 1, outcome: commit}]",
 	})
 	start := r.truth.Zero()
-	r.addHost("--sinks=only", "--disk-limit", "32MiB")
+	r.addHost("--sinks=only", "--disk-limit", "32MiB", "--memory-limit", "128MiB")
 	r.await("time 0", func() bool { return r.now() > start })
 	files := directory{r.fileDir}
 	r.run("subscription", "create", "large", "--range", "k..l", "--start", strconv.FormatUint(start, 10), "--sink", files.uri("large", quickFiles))
@@ -98,8 +98,8 @@ func TestAFileSinkGetsPastATransactionLargerThanItsDisk(t *testing.T) {
 			rows, keys[string(row.key)] = rows+1, true
 		}
 	}
-	if rows != 4000 || len(keys) != rows {
-		t.Errorf("the files have %d rows of %d keys, want each of 4000 once", rows, len(keys))
+	if rows != 6000 || len(keys) != rows {
+		t.Errorf("the files have %d rows of %d keys, want each of 6000 once", rows, len(keys))
 	}
 }
 

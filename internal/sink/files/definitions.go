@@ -115,7 +115,7 @@ func (verbatim) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
 }
 
 // storeDefinitions gives the next marker its schema. Only the first step may be a list.
-func (w *writer) storeDefinitions(steps []destination.Schema) (err error) {
+func (w *writer) storeDefinitions(steps []destination.Schema, ts uint64) (err error) {
 	stored := marker{Files: []listed{}}
 	lines := cutter{to: w, into: &stored, rows: &lineWriter{encoder: verbatim{}}, name: func() listed {
 		return listed{Path: fmt.Sprintf("%s-%d-%05d.tables.jsonl", w.chain.stem(w.next.Sequence), w.part.Session, len(stored.Files))}
@@ -130,6 +130,6 @@ func (w *writer) storeDefinitions(steps []destination.Schema) (err error) {
 		}
 	}
 	err = lines.end(err)
-	w.next.Schema = &markerSchema{TS: steps[len(steps)-1].TS, Whole: steps[0].Listed != nil, Files: stored.Files}
+	w.next.Schema = &markerSchema{TS: ts, Whole: steps[0].Listed != nil, Files: stored.Files}
 	return err
 }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -41,6 +42,9 @@ type tableWriter struct {
 	defined           []destination.Schema
 	changed, narrowed map[int64]bool
 
+	// voidedTS is that of the DDL whose clears the next marker has, or 0.
+	voidedTS uint64
+
 	piles *sorter.Piles
 	// open has the encoders that take more rows.
 	open     map[int64]*encoder
@@ -59,9 +63,12 @@ func newTableWriter(w *writer) *tableWriter {
 }
 
 // Passes lets a marker have rows from before its schema, which readers apply first. So that must not take those rows away.
+// Readers know a DDL's clears by the timestamp of a schema that is not whole, so a marker has room for those of one.
 func (t *tableWriter) Passes(changes []*fairfeedv1.TableChange) bool {
+	mayClear := t.voidedTS == 0 && (t.defined == nil || t.defined[0].Listed == nil)
 	return !t.markersAreLimited() && !slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool {
-		return c.Snapshot || t.hasRows(schema.Emptied(c)) || t.hasRows(schema.PhysicalIDs(c.Before)) && !t.suitsEarlierRows(c)
+		emptied := schema.Emptied(c)
+		return c.Snapshot || len(emptied) > 0 && (!mayClear || t.hasRows(emptied)) || t.hasRows(schema.PhysicalIDs(c.Before)) && !t.suitsEarlierRows(c)
 	})
 }
 
@@ -100,7 +107,10 @@ func (t *tableWriter) Define(s destination.Schema) error {
 		}
 	}
 	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes})
-	_, voided, err := t.part.Voided(s)
+	all, voided, err := t.part.Voided(s)
+	if len(all) > 0 { // Readers look for that timestamp in every part.
+		t.voidedTS = s.TS
+	}
 	if err != nil || len(voided.Bounds()) == 0 {
 		return err
 	}
@@ -166,10 +176,10 @@ func (t *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 	clear(t.changed)
 	clear(t.narrowed)
 	if t.fileCount.Store(0); t.defined != nil {
-		if err := t.storeDefinitions(t.defined); err != nil {
+		if err := t.storeDefinitions(t.defined, cmp.Or(t.voidedTS, t.defined[len(t.defined)-1].TS)); err != nil {
 			return err
 		}
-		t.defined = nil
+		t.defined, t.voidedTS = nil, 0
 	}
 	return t.writer.Flush(checkpoint)
 }
