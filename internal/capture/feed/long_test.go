@@ -1,12 +1,14 @@
 package feed
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -62,5 +64,37 @@ func TestALongCatchUpInNoCrowdIsLeftToFinish(t *testing.T) {
 		r.wantRegistrations(1, "1 from 100")
 		r.send(left, longRows...)
 		r.wantRegistrations(1)
+	})
+}
+
+func TestAShardThatIsListedAsHotPassesTheQueueAndMeetsNoCrowd(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		var routes []tikv.Route
+		for i := range uint64(500) {
+			routes = append(routes, route(1+i, 1, 1, fmt.Sprintf("k%03d", i), fmt.Sprintf("k%03d", i+1)))
+		}
+		hot := routes[len(routes)-1]
+		r.hotShards = func(context.Context, int) ([]tikv.HotShard, error) {
+			return []tikv.HotShard{{Range: hot.Range, BytesPerSecond: 1 << 30}}, nil
+		}
+		go r.listHotShards(r.t.Context())
+		r.Follow(keys.Set{{Start: routes[0].Range.Start, End: hot.Range.End}}, r.Now())
+		r.pass(time.Second)
+		r.directory = routes
+		r.routerTurn(tikv.MaxLookup)
+		for answered := 0; answered < len(routes)/10; r.pass(tickInterval) {
+			sent := r.requests(1)
+			if slices.ContainsFunc(sent, func(request tikv.Request) bool { return request.Route.Shard == hot.Shard }) {
+				if len(sent) > slotsPerNode+1 {
+					t.Errorf("it was sent among %d", len(sent))
+				}
+				return
+			}
+			for _, request := range sent {
+				r.receive(1, tikv.Batch{Events: []tikv.Event{{Group: request.Group, Shard: request.Route.Shard, Rows: []tikv.Row{initialized}}}})
+			}
+			answered += max(len(sent), 1)
+		}
+		t.Error("it waits behind the quiet ones")
 	})
 }

@@ -33,6 +33,7 @@ func (f *Feed) followLocked(set keys.Set, ts uint64) {
 		f.backOffLocked(s, now)
 	}
 	if len(holes) > 0 {
+		f.wakeLister.Raise()
 		f.retractLocked(keys.Set(holes).Span(), ts)
 	}
 }
