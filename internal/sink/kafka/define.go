@@ -107,9 +107,9 @@ func (w *tableWriter) addDDLs(changes []*fairfeedv1.TableChange) error {
 		if topic == nil || !w.isIntact(topic) {
 			continue
 		}
-		key, value, everywhere := w.protocol.DDL(ddl, w.nowMillis)
+		key, value, everywhere := w.protocol.DDL(ddl, w.records.now.UnixMilli())
 		for partition := int32(0); partition == 0 || everywhere && int(partition) < topic.allPartitions; partition++ {
-			err := w.addWhole(w.address(w.records.newRecord(key, value, ddlOp, ddl.CommitTS), nil, topic.name, partition))
+			err := w.addWhole(w.rows.address(w.records.newRecord(key, value, ddlOp, ddl.CommitTS), nil, topic.name, partition))
 			if isTooLarge(err) {
 				return destination.Permanentf("topic %s refuses the message of a DDL: %w; raise that limit", topic.name, err)
 			} else if err != nil {

@@ -52,9 +52,9 @@ func (w *tableWriter) chooseProtocol() error {
 	if w.protocol = asked; written == unwrapped.Shape() {
 		w.protocol = unwrapped
 	}
-	w.writtenAs = []byte(w.path + "?" + w.protocol.Shape())
+	w.records.writtenAs = []byte(w.path + "?" + w.protocol.Shape())
 	if w.prefix != defaultPrefix { // Two registers must not have one topic.
-		w.writtenAs = append(w.writtenAs, "&name-prefix="+w.prefix...)
+		w.records.writtenAs = append(w.records.writtenAs, "&name-prefix="+w.prefix...)
 	}
 	return nil
 }
@@ -129,8 +129,8 @@ func (w *writer) checkEncoding(topic string, record *kgo.Record) error {
 	case !w.part.Tables:
 	case w.isOfOtherStore(h):
 		return errOtherStore(topic, fmt.Sprintf("%.20s", h.store))
-	case h.writtenAs != nil && !bytes.Equal(h.writtenAs, w.writtenAs):
-		return destination.Permanentf("topic %s holds rows that were written as %.300q, and this sink writes %q; choose an empty topic", topic, h.writtenAs, w.writtenAs)
+	case h.writtenAs != nil && !bytes.Equal(h.writtenAs, w.records.writtenAs):
+		return destination.Permanentf("topic %s holds rows that were written as %.300q, and this sink writes %q; choose an empty topic", topic, h.writtenAs, w.records.writtenAs)
 	case h.writtenAs == nil && (h.source != nil || !w.protocol.Resembles(record.Value)):
 		return destination.Permanentf("topic %s holds records of another encoding than %s, and a reader would fail on one of the two; choose an empty topic",
 			topic, w.protocol.Shape())

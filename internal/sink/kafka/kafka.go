@@ -115,6 +115,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 	k.batches.Start(maxMessageBytes, maxMessageBytes)
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
+	params.Text("kafka-version")               // The client asks the brokers.
 	switch {
 	case !k.enableTLS && k.tls != destination.TLS{}:
 		params.Failf("ca, cert and key cannot go with enable-tls=false")

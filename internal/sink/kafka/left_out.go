@@ -52,10 +52,10 @@ func (w *tableWriter) clearLeftOut(ids []int64, cleared keys.Share, beforeTS uin
 // leftOutByTopic returns the values of leftOutHeader. A null stands for changes that are not listed.
 func (w *tableWriter) leftOutByTopic() map[string][]byte {
 	lists := map[string]addressed.LeftOut{}
-	for _, entry := range w.register.tables {
-		if own := entry.LeftOut; own.Any() {
+	for id := range w.register.flawed {
+		if entry := w.register.tables[id]; entry.LeftOut.Any() {
 			all := lists[entry.Topic]
-			lists[entry.Topic] = addressed.LeftOut{Changes: append(all.Changes, own.Changes...), Others: all.Others || own.Others}
+			lists[entry.Topic] = addressed.LeftOut{Changes: append(all.Changes, entry.LeftOut.Changes...), Others: all.Others || entry.LeftOut.Others}
 		}
 	}
 	headers := make(map[string][]byte, len(lists))

@@ -27,7 +27,7 @@ func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEnt
 		return err
 	}
 	defer r.close()
-	found := pastKeys{java: w.java, partitions: len(r.ends), byForm: map[string]*pastForm{}}
+	found := pastKeys{java: w.rows.java, partitions: len(r.ends), byForm: map[string]*pastForm{}}
 	for partition := range int32(min(len(ends), len(r.ends))) {
 		from := max(r.starts[partition], r.ends[partition]-searchOffsets)
 		own, foreign := false, from == r.starts[partition]

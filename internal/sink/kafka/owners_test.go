@@ -94,7 +94,7 @@ func TestEachStoreMigratesItsOwnEntriesOfTheFirstFormat(t *testing.T) {
 		value := `{"id":0,"database":"shop","table":"t","pkNames":["id"],"isDdl":false,"type":"INSERT","es":0,"ts":1,"sql":"",` +
 			`"sqlType":{"id":12,"v":2005},"mysqlType":{"id":"varchar","v":"text"},"old":null,"data":[{"id":"1","v":"a"}]}`
 		must(t, f.client().ProduceSync(t.Context(), &kgo.Record{Topic: f.prefix + name, Key: []byte(`{"database":"shop","table":"t","key":{"id":"1"}}`), Value: []byte(value), Headers: []kgo.RecordHeader{
-			{Key: "op", Value: []byte("put")}, {Key: "key_bytes", Value: rowKey(int64(id), 1)}, {Key: "written_as", Value: one.writtenAs},
+			{Key: "op", Value: []byte("put")}, {Key: "key_bytes", Value: rowKey(int64(id), 1)}, {Key: "written_as", Value: one.records.writtenAs},
 		}}).FirstErr())
 	}
 	expectDeleted := func(ids ...int) {

@@ -152,14 +152,14 @@ func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 		return nil // An earlier try had more keys to clear.
 	}
 	ts := max(p.For.BeforeTS, 1) - 1
-	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(last.Value)), last.Value, max(ts, h.version.CommitTS), p.nowMillis)
+	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(last.Value)), last.Value, max(ts, h.version.CommitTS), p.records.now.UnixMilli())
 	if !ok {
 		return destination.Permanentf("the row at offset %d of partition %d of topic %s cannot be read, and so not deleted; give the sink new topics",
 			last.Offset, partition, p.reader.topic.name)
 	}
 	p.records.claim(value)
-	record := p.address(p.records.newRecord(last.Key, value, deleteOp, ts), h.keyBytes, p.reader.topic.name, partition)
-	err := p.addWhole(p.withTombstones([]*kgo.Record{record})...)
+	record := p.rows.address(p.records.newRecord(last.Key, value, deleteOp, ts), h.keyBytes, p.reader.topic.name, partition)
+	err := p.addWhole(p.rows.withTombstones([]*kgo.Record{record}, 0)...)
 	if isTooLarge(err) {
 		return destination.Permanentf("topic %s refuses the delete of a row that it holds: %w; raise that limit", p.reader.topic.name, err)
 	}

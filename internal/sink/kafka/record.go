@@ -57,13 +57,18 @@ func isNoKeys(r encoding.Range) bool { return len(r.End) > 0 && bytes.Equal(r.St
 type recordMaker struct {
 	encoder  *encoding.Encoder
 	maxBytes int
-	// now stamps the records. The commit's time would let retention delete an old change on arrival.
-	now time.Time
-	// epoch, source and store are the values of those headers.
-	epoch, source, store []byte
+	stamp
 
 	slots []slot
 	free  []byte
+}
+
+// stamp is what a writer's records have in common.
+type stamp struct {
+	// now is their time. The commit's would let retention delete an old change on arrival.
+	now time.Time
+	// These are the values of those headers.
+	epoch, source, store, writtenAs []byte
 }
 
 type slot struct {

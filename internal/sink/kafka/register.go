@@ -33,7 +33,9 @@ type register struct {
 	// tables has this store's, by physical id. tablesIn counts them by topic.
 	tables   map[int64]tableEntry
 	tablesIn map[string]int
-	spreads  map[addressed.Name]spread
+	// flawed has the ids whose entries list a row that is stranded or left out.
+	flawed  map[int64]bool
+	spreads map[addressed.Name]spread
 	// others has, by key, the entries of tables that are not known to be this store's.
 	others map[string]tableEntry
 
@@ -71,7 +73,7 @@ type tableEntry struct {
 func newRegister(store string) register {
 	return register{
 		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[addressed.Name]spread{},
-		others: map[string]tableEntry{}, vacated: map[string]uint64{},
+		flawed: map[int64]bool{}, others: map[string]tableEntry{}, vacated: map[string]uint64{},
 	}
 }
 
@@ -91,8 +93,8 @@ func (w *tableWriter) readRegister() (failure error) {
 			failure = destination.Permanentf("its register, topic %s, has a record of a later release or another program at offset %d", w.topic, record.Offset)
 		}
 	})
-	for _, entry := range w.register.tables {
-		w.register.tablesIn[entry.Topic]++
+	for id, entry := range w.register.tables {
+		w.register.count(id, entry)
 	}
 	if err != nil {
 		return err
@@ -189,10 +191,17 @@ func (w *tableWriter) putTable(id int64, entry tableEntry) {
 	if former, known := w.register.tables[id]; known {
 		w.register.tablesIn[former.Topic]--
 	}
-	w.register.tablesIn[entry.Topic]++
+	w.register.count(id, entry)
 	entry.Format = registerFormat
 	w.register.tables[id] = entry
 	w.addEntry(w.register.keyOf(tableKind, id), entry)
+}
+
+func (r *register) count(id int64, entry tableEntry) {
+	r.tablesIn[entry.Topic]++
+	if delete(r.flawed, id); entry.LeftOut.Any() || len(entry.Stranded) > 0 {
+		r.flawed[id] = true
+	}
 }
 
 func (w *tableWriter) removeTable(id int64) {

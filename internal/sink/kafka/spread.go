@@ -3,14 +3,12 @@ package kafka
 import (
 	"slices"
 
-	"github.com/twmb/franz-go/pkg/kgo"
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
-	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -220,33 +218,4 @@ func (w *tableWriter) newRouter(t *table) *router {
 		r.first, r.places = w.protocolOf(topic).Table(first), places
 	}
 	return r
-}
-
-// moves reports whether an update changes the columns that TiCDC's hash takes.
-func (w *tableWriter) moves(t *table, previous, values []row.Value) bool {
-	r, scratch := t.router, w.records.room(0)
-	return r.hasher != nil && r.hasher.Sum(scratch, previous, r.places) != r.hasher.Sum(scratch, values, r.places)
-}
-
-// route appends the record of a row, once for each partition that gets it.
-func (w *tableWriter) route(records []*kgo.Record, r *router, record *kgo.Record, storeKey []byte, values []row.Value) []*kgo.Record {
-	switch {
-	case r.everywhere:
-		for record.Partition = range int32(r.partitions) {
-			records = append(records, new(*record))
-		}
-		return records
-	case r.hasher != nil:
-		record.Partition = int32(r.hasher.Sum(w.records.room(0), values, r.places) % uint32(r.partitions))
-	case r.first != nil:
-		w.hashedValues = w.hashedValues[:0]
-		for _, place := range r.places {
-			w.hashedValues = append(w.hashedValues, values[place])
-		}
-		w.hashed.Key = r.first.AppendKey(w.hashed.Key[:0], storeKey, w.hashedValues)
-		record.Partition = int32(w.java.Partition(&w.hashed, r.partitions))
-	default:
-		record.Partition = int32(w.java.Partition(record, r.partitions))
-	}
-	return append(records, record)
 }

@@ -1,9 +1,7 @@
 package kafka
 
 import (
-	"bytes"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -11,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/ordered"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
@@ -35,18 +34,12 @@ type tableWriter struct {
 	// mayLackRows says that the subscription is an earlier release's, and has not been told who its readers are.
 	mayLackRows bool
 
-	java         kgo.TopicPartitioner
-	nowMillis    int64
-	row          row.Row
-	buffer       row.Buffer
-	hashed       kgo.Record
-	hashedValues []row.Value
+	rows   rowMaker
+	blocks *ordered.Blocks[block]
 	// postponed holds the inserts of the store's transaction at hand until its end. That may yet delete
 	// the same key's values from another row id, and a reader who got the delete second would lose the row.
 	postponed         *sorter.Spool
 	startTS, commitTS uint64
-	// group has the records of the change at hand.
-	group []*kgo.Record
 }
 
 // table is one version of a table.
@@ -61,12 +54,11 @@ type table struct {
 	// These are set at its first row, since most tables of a large subscription are quiet.
 	encoder encoding.Table
 	router  *router
-	// addedBytes is how much longer its last record was than the row in the store.
-	addedBytes int
 }
 
 func newTableWriter(of *writer) *tableWriter {
-	w := &tableWriter{writer: of, java: javaPartitioner(of.topic), postponed: sorter.NewSpool(postponedBytes, of.part.Disk)}
+	w := &tableWriter{writer: of, rows: of.newRowMaker(of.records), postponed: sorter.NewSpool(postponedBytes, of.part.Disk)}
+	w.blocks = ordered.New((*block).encode, w.emit)
 	w.tables.Part, w.tables.Extend = w.part, w.newTable
 	return w
 }
@@ -108,32 +100,7 @@ func (w *tableWriter) protocolOf(topic topicEntry) encoding.Protocol {
 	return w.protocol
 }
 
-func (w *tableWriter) setTime() {
-	w.records.now = time.Now()
-	w.nowMillis = w.records.now.UnixMilli()
-}
-
-// Write takes changes in commit order.
-func (w *tableWriter) Write(changes iter.Seq[change.Change]) error {
-	return w.withTimeout(func() error {
-		w.setTime()
-		if err := w.checkNoneLost(); err != nil {
-			return err
-		}
-		for c := range changes {
-			if c.StartTS != w.startTS || c.CommitTS != w.commitTS {
-				if err := w.postponed.Drain(w.insert); err != nil {
-					return err
-				}
-				w.startTS, w.commitTS = c.StartTS, c.CommitTS
-			}
-			if err := w.write(&c); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
+func (w *tableWriter) setTime() { w.records.now = time.Now() }
 
 // write sends all of a change, or refuses all of it.
 func (w *tableWriter) write(c *change.Change) error {
@@ -162,7 +129,7 @@ func (w *tableWriter) write(c *change.Change) error {
 	case t.Wanders && c.Op != fairfeedv1.Change_SNAPSHOT:
 		err = w.postpone(c)
 	default:
-		err = w.addWhole(w.appendInsert(w.group[:0], t, c, values)...)
+		err = w.addWhole(w.rows.appendInsert(nil, t, c, values)...)
 	}
 	if isTooLarge(err) {
 		return w.refuseRow(t, c, previous, values, err)
@@ -175,17 +142,13 @@ func (w *tableWriter) write(c *change.Change) error {
 
 // update writes a delete and an insert if the key or a hashed column has changed, or if the two rows do not fit in one record.
 func (w *tableWriter) update(t *table, c *change.Change, previous, values []row.Value) error {
-	records := w.appendRecords(w.group[:0], t, t.encoder, c, row.Row{Op: fairfeedv1.Row_UPDATE, Values: values, PreviousValues: previous})
-	switch key := records[0].Key; {
-	case t.Handle == fairfeedv1.Table_INTEGER || bytes.Equal(key, t.encoder.AppendKey(w.records.room(len(key)), c.Key, previous)):
-		if w.moves(t, previous, values) {
-			break
-		}
-		if err := w.addWhole(records...); !isTooLarge(err) {
+	switch sameKey := w.rows.keepsKey(t, c, previous, values); {
+	case sameKey && !w.rows.moves(t, previous, values):
+		if err := w.addWhole(w.rows.appendUpdate(nil, t, c, previous, values)...); !isTooLarge(err) {
 			return err
 		}
-	case t.Wanders:
-		if err := w.tryOut(w.appendInsert(w.group[:0], t, c, values)[0]); err != nil {
+	case !sameKey && t.Wanders:
+		if err := w.tryOut(w.rows.appendInsert(nil, t, c, values)[0]); err != nil {
 			return err
 		}
 		if err := w.deleteAndInsert(t, c, previous, nil); err != nil {
@@ -196,21 +159,26 @@ func (w *tableWriter) update(t *table, c *change.Change, previous, values []row.
 	return w.deleteAndInsert(t, c, previous, values)
 }
 
-// decode returns nil for a row that c lacks. The values last until the next call.
-func (w *tableWriter) decode(c *change.Change) (t *table, values, previous []row.Value, err error) {
-	if t, err = w.tables.Of(c.Key); err != nil {
-		return nil, nil, nil, err
+// tableOf returns a key's table, ready for its rows.
+func (w *tableWriter) tableOf(key []byte) (*table, error) {
+	t, err := w.tables.Of(key)
+	if err != nil || t.router != nil {
+		return t, err
 	}
-	if t.router == nil {
-		if !w.isIntact(w.topics[t.topic]) {
-			return nil, nil, nil, t.errLost()
-		}
-		if err := w.compile(t); err != nil {
-			return nil, nil, nil, err
-		}
+	if !w.isIntact(w.topics[t.topic]) {
+		return nil, t.errLost()
+	}
+	if err = w.compile(t); err == nil {
 		t.router = w.newRouter(t)
 	}
-	values, previous, err = t.Decode(&w.buffer, c)
+	return t, err
+}
+
+// decode returns nil for a row that c lacks. The values last until the next call.
+func (w *tableWriter) decode(c *change.Change) (t *table, values, previous []row.Value, err error) {
+	if t, err = w.tableOf(c.Key); err == nil {
+		values, previous, err = t.Decode(&w.rows.buffer, c)
+	}
 	return t, values, previous, err
 }
 
@@ -228,7 +196,7 @@ func (w *tableWriter) insert(c *change.Change) error {
 	if err != nil {
 		return err
 	}
-	if err := w.addWhole(w.appendInsert(w.group[:0], t, c, values)...); isTooLarge(err) {
+	if err := w.addWhole(w.rows.appendInsert(nil, t, c, values)...); isTooLarge(err) {
 		return w.skip(c, err)
 	} else if err != nil {
 		return err
@@ -241,9 +209,9 @@ func (w *tableWriter) insert(c *change.Change) error {
 // if its row is too large: readers may hold an earlier one that was not.
 func (w *tableWriter) deleteAndInsert(t *table, c *change.Change, previous, values []row.Value) error {
 	try := func(encoder encoding.Table, deleted []row.Value) error {
-		records := w.withTombstones(w.appendRecords(w.group[:0], t, encoder, c, row.Row{Op: fairfeedv1.Row_DELETE, Values: deleted}))
+		records := w.rows.appendDelete(nil, t, encoder, c, deleted)
 		if values != nil {
-			records = w.appendInsert(records, t, c, values)
+			records = w.rows.appendInsert(records, t, c, values)
 		}
 		return w.addWhole(records...)
 	}
@@ -265,55 +233,6 @@ func (t *table) withOptionalColumns() *fairfeedv1.Table {
 	return lenient
 }
 
-// withTombstones appends one for each delete, if the URI asks for them.
-func (w *tableWriter) withTombstones(deletes []*kgo.Record) []*kgo.Record {
-	if !w.tombstones {
-		return deletes
-	}
-	for _, record := range deletes {
-		tombstone := w.records.tombstone(record.Key, 0)
-		tombstone.Topic, tombstone.Partition, tombstone.Headers = record.Topic, record.Partition, record.Headers
-		deletes = append(deletes, tombstone)
-	}
-	return deletes
-}
-
-func (w *tableWriter) appendInsert(records []*kgo.Record, t *table, c *change.Change, values []row.Value) []*kgo.Record {
-	op := fairfeedv1.Row_INSERT
-	if c.Op == fairfeedv1.Change_SNAPSHOT {
-		op = fairfeedv1.Row_SNAPSHOT
-	}
-	return w.appendRecords(records, t, t.encoder, c, row.Row{Op: op, Values: values})
-}
-
-// appendRecords appends a row's record for each partition that gets it.
-func (w *tableWriter) appendRecords(records []*kgo.Record, t *table, encoder encoding.Table, c *change.Change, r row.Row) []*kgo.Record {
-	w.row, w.row.CommitTS = r, c.CommitTS
-	storedBytes := len(c.Value) + len(c.PreviousValue)
-	key := t.encoder.AppendKey(w.records.room(storedBytes+t.addedBytes), c.Key, r.Values)
-	both := encoder.AppendValue(key, &w.row, w.nowMillis)
-	w.records.claim(both)
-	t.addedBytes = len(both) - storedBytes
-
-	name := encoding.OpName(c.Op)
-	if r.Op == fairfeedv1.Row_DELETE {
-		name = deleteOp
-	}
-	record := w.address(w.records.newRecord(both[:len(key)], both[len(key):], name, c.CommitTS), c.Key, t.topic, 0)
-	if len(record.Value) == 0 {
-		record.Value = nil
-	}
-	w.group = w.route(records, t.router, record, c.Key, r.Values)
-	return w.group
-}
-
-// address gives a record its place, and the headers that tables' records have.
-func (w *tableWriter) address(record *kgo.Record, storeKey []byte, topic string, partition int32) *kgo.Record {
-	record.Headers = append(record.Headers, kgo.RecordHeader{Key: keyBytesHeader, Value: storeKey}, kgo.RecordHeader{Key: writtenAsHeader, Value: w.writtenAs})
-	record.Topic, record.Partition = topic, partition
-	return record
-}
-
 func (w *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 	err := w.withTimeout(func() error {
 		w.setTime()
@@ -331,7 +250,7 @@ func (w *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 
 // addWatermarks includes the topics whose tables are gone, since a reader may hold their last rows back until one comes.
 func (w *tableWriter) addWatermarks() error {
-	key, value := w.protocol.Watermark(w.watermark, w.nowMillis)
+	key, value := w.protocol.Watermark(w.watermark, w.records.now.UnixMilli())
 	leftOut := w.leftOutByTopic()
 	for name, topic := range w.topics {
 		if w.register.tablesIn[name] == 0 && w.register.vacated[name] == 0 {
@@ -341,7 +260,7 @@ func (w *tableWriter) addWatermarks() error {
 			delete(w.register.vacated, name)
 		}
 		for partition := range int32(topic.allPartitions) {
-			record := w.address(w.records.newRecord(key, value, watermarkOp, w.watermark), nil, name, partition)
+			record := w.rows.address(w.records.newRecord(key, value, watermarkOp, w.watermark), nil, name, partition)
 			if leftOut[name] != nil {
 				record.Headers = append(slices.Clip(record.Headers), kgo.RecordHeader{Key: leftOutHeader, Value: leftOut[name]})
 			}
@@ -354,6 +273,7 @@ func (w *tableWriter) addWatermarks() error {
 }
 
 func (w *tableWriter) Close() {
+	w.blocks.Abandon()
 	w.postponed.Drop()
 	w.writer.Close()
 }

@@ -55,9 +55,8 @@ type writer struct {
 	fetcher         *fetcher
 	transactionalID string
 	records         *recordMaker
-	// protocol is the URI's, suited to what the topics hold. writtenAs is the value of that header. Both are for tables.
-	protocol  encoding.Protocol
-	writtenAs []byte
+	// protocol is the URI's, suited to what the topics hold. It is for tables.
+	protocol encoding.Protocol
 	// batchBytes is the most in a batch of several records, and clientLimit the most that the client lets through.
 	batchBytes, clientLimit int
 	// notice says whom the notices are from.
