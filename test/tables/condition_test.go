@@ -74,10 +74,23 @@ func TestConditionsPickTheRowsThatMySQLDoes(t *testing.T) {
 				return column + pick(" IN (| not in (") + pick(families[i].values) + "," + pick(listed) + ")"
 			},
 			func() string { return column + pick(" IS NULL| is not null") },
+			func() string {
+				return column + pick(" BETWEEN | not between ") + pick(listed) + " AND " + pick(listed)
+			},
+			func() string {
+				if families[i].values != words {
+					return generate(depth)
+				}
+				piece := func() string {
+					return strings.Trim(pick(`'%'|'%'|'_'|'\_'|''|''`, strings.ReplaceAll(words, `|'a\\'`, "")), "'")
+				}
+				return column + pick(" LIKE '| not like '") + piece() + piece() + piece() + "'"
+			},
+			func() string { return "(" + generate(depth+1) + pick(") IS TRUE|) is not true") },
 			func() string { return "NOT " + generate(depth+1) },
 			func() string { return "(" + generate(depth+1) + ")" },
 			func() string { return generate(depth+1) + pick(" AND | or ") + generate(depth+1) },
-		}[random.IntN(7-depth)]()
+		}[random.IntN(max(10-depth, 6))]()
 	}
 	for failures, n := 0, 0; n < 3000 && failures < 20; n++ {
 		text := generate(0)

@@ -32,6 +32,10 @@ func (c *Condition) bind(columns []*fairfeedv1.Column) (_ test, err error) {
 	switch c.operator {
 	case "NOT":
 		return func(values []row.Value) truth { return -terms[0](values) }, nil
+	case "TRUE":
+		return func(values []row.Value) truth { return 2*max(terms[0](values), undecided) - 1 }, nil
+	case "LIKE":
+		return like(columns, c.operands[0].value, c.operands[1])
 	case "AND":
 		return decidedBy(no, terms), nil
 	case "OR":

@@ -23,6 +23,7 @@ var collations = map[string]*domain{
 func collation(appendKey func(key, text []byte) []byte, padding string) *domain {
 	return &domain{
 		takes:     "a string in quotes",
+		weigh:     appendKey,
 		appendKey: func(key []byte, v row.Value) []byte { return appendKey(key, bytes.TrimRight(v.Bytes(), padding)) },
 		constant: func(t token) ([]byte, bool) {
 			return appendKey(nil, bytes.TrimRight([]byte(t.value), padding)), t.kind != number

@@ -19,6 +19,8 @@ type domain struct {
 	takes     string
 	appendKey func([]byte, row.Value) []byte
 	constant  func(token) (key []byte, ok bool)
+	// weigh is set for strings. It keeps their padding.
+	weigh func(key, text []byte) []byte
 }
 
 var numberPattern = regexp.MustCompile(`^` + numberSyntax + `$`)
@@ -74,7 +76,7 @@ var (
 // temporal relies on a packed date being below 2^63.
 func temporal(of fairfeedv1.Column_Type, takes string) *domain {
 	appendKey := func(key []byte, v row.Value) []byte { return binary.BigEndian.AppendUint64(key, v.Uint64()^1<<63) }
-	return &domain{takes, appendKey, func(t token) ([]byte, bool) {
+	return &domain{takes: takes, appendKey: appendKey, constant: func(t token) ([]byte, bool) {
 		v, ok := row.ParseConstant(&fairfeedv1.Column{Type: of, Scale: new(uint32(6))}, t.value)
 		return appendKey(nil, v), ok && t.kind == text
 	}}

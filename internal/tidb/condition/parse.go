@@ -14,7 +14,7 @@ const MaxDepth = 100
 
 // Condition is not yet bound to a table. It never changes.
 type Condition struct {
-	// operator is AND, OR or NOT, which have terms. Or it is IN or a comparison, which have operands.
+	// operator is AND, OR, NOT or TRUE, which have terms. Or it is IN, LIKE or a comparison, which have operands.
 	operator string
 	terms    []*Condition
 	operands []token
@@ -22,7 +22,7 @@ type Condition struct {
 	columns []string
 }
 
-// Parse reads comparisons, IN, IS NULL, AND, OR and NOT, or just TRUE.
+// Parse reads comparisons, IN, BETWEEN, LIKE, IS NULL, IS TRUE after a parenthesis, AND, OR and NOT, or just TRUE.
 func Parse(source string) (*Condition, error) {
 	if strings.EqualFold(strings.TrimSpace(source), "TRUE") {
 		return &Condition{operator: "AND"}, nil
@@ -62,7 +62,7 @@ func (p *parser) fail(expected string) {
 	if p.at == "" {
 		place = "the end"
 	}
-	p.stop(fmt.Errorf("expected %s at %s; a condition has only comparisons, IN, IS NULL, AND, OR and NOT", expected, place))
+	p.stop(fmt.Errorf("expected %s at %s; a condition has only comparisons, IN, BETWEEN, LIKE, IS NULL, AND, OR and NOT", expected, place))
 }
 
 func (p *parser) stop(err error) {
@@ -107,8 +107,12 @@ func (p *parser) term(depth int) *Condition {
 	case p.take("NOT"):
 		return negateIf(true, p.term(depth+1))
 	case p.take("("):
-		defer p.expect(")")
-		return p.either(depth + 1)
+		c := p.either(depth + 1)
+		if p.expect(")"); p.take("IS") {
+			c = negateIf(p.take("NOT"), &Condition{operator: "TRUE", terms: []*Condition{c}})
+			p.expect("TRUE")
+		}
+		return c
 	}
 	return p.predicate()
 }
@@ -132,19 +136,40 @@ func (p *parser) predicate() *Condition {
 		p.expect("NULL")
 		c.operator, c.operands = "<=>", append(c.operands, token{kind: null})
 	default:
-		if c.operator, negated = "IN", p.take("NOT"); !p.take("IN") {
-			p.fail("a comparison")
-		}
-		p.expect("(")
-		for more := true; more; more = p.take(",") {
-			c.operands = append(c.operands, p.operand())
-		}
-		p.expect(")")
+		negated = p.take("NOT")
+		p.negatable(c)
 	}
 	if !slices.ContainsFunc(c.operands, func(operand token) bool { return operand.kind == name }) {
 		p.stop(errors.New("a comparison has no column; quote a column's name with backticks"))
 	}
 	return negateIf(negated, c)
+}
+
+// negatable reads what follows c's first operand and any NOT.
+func (p *parser) negatable(c *Condition) {
+	switch subject := c.operands[0]; {
+	case p.take("IN"):
+		p.expect("(")
+		for more := true; more; more = p.take(",") {
+			c.operands = append(c.operands, p.operand())
+		}
+		p.expect(")")
+		c.operator = "IN"
+	case subject.kind == name && p.take("BETWEEN"):
+		low := p.operand()
+		p.expect("AND")
+		high := p.operand()
+		if low.isApproximate() != high.isApproximate() { // SQL would compare all three as doubles.
+			p.stop(errors.New("of the bounds of BETWEEN, both or neither must have an exponent"))
+		}
+		c.operator, c.terms = "AND", []*Condition{{operator: ">=", operands: []token{subject, low}}, {operator: "<=", operands: []token{subject, high}}}
+	case subject.kind == name && p.take("LIKE"):
+		if c.operator, c.operands = "LIKE", append(c.operands, p.operand()); c.operands[1].kind != text && c.operands[1].kind != null {
+			p.stop(errors.New("LIKE takes a pattern in quotes"))
+		}
+	default:
+		p.fail("a comparison")
+	}
 }
 
 var constants = map[string]token{"NULL": {kind: null}, "TRUE": {number, "1"}, "FALSE": {number, "0"}}
