@@ -43,7 +43,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 func newRootCommand() *cobra.Command {
 	root := newGroup("fairfeed", "Shared, fair change feeds for TiKV",
 		newCheckCommand(), newServeCommand(), newGatewayCommand(),
-		newSubscriptionCommand(), newApplyCommand(), newConsumeCommand(), newClusterCommand(), newVersionCommand())
+		newSubscriptionCommand(), newApplyCommand(), newFromTiCDCCommand(), newConsumeCommand(), newClusterCommand(), newVersionCommand())
 	root.Long = root.Short + ".\n\nEvery flag can also be set in the environment: FAIRFEED_SERVER for --server."
 	root.Example = `  fairfeed check --pd 127.0.0.1:2379
   fairfeed serve --pd 127.0.0.1:2379

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -35,12 +36,15 @@ func TestTopicsEqualTheSourceAtEachWatermarkThroughKills(t *testing.T) {
 	}
 	host, s := k.startSinks(t, t.TempDir()), k.createDatabase(t, "shop")
 	s.run("CREATE TABLE a (id INT PRIMARY KEY, n INT)")
-	protocols := []string{"canal-json", "debezium"}
-	for _, protocol := range protocols {
-		k.create(s, protocol, "a?watermarks=true&protocol="+protocol)
+	puller, registry := k.serve(t, "none", t.TempDir()), kafkaserver.StartRegistry(t, "")
+	protocols := map[string]string{
+		"canal-json": "canal-json", "debezium": "debezium", "avro": "avro&schema-registry=" + registry.URL, "by-column": "canal-json&partition=columns&columns=n",
+	}
+	for name, protocol := range protocols {
+		k.create(s, name, "a?watermarks=true&protocol="+protocol)
 	}
 	delivered := func() {
-		for _, protocol := range protocols {
+		for protocol := range protocols {
 			k.awaitSink(t, protocol, must(k.store.GetTimestamp(t.Context())))
 		}
 	}
@@ -55,14 +59,19 @@ func TestTopicsEqualTheSourceAtEachWatermarkThroughKills(t *testing.T) {
 			host.Kill()
 			host = k.startSinks(t, t.TempDir())
 		}
+		if broker != 0 {
+			t.Log("and a puller")
+			puller.Kill()
+			puller = k.serve(t, "none", t.TempDir())
+		}
 		delivered()
 		check(t, k.kafka.Restart(t.Context(), broker))
 		check(t, k.kafka.AwaitReplicas(t.Context()))
 	}
 	revisions := stop()
 	delivered()
-	for _, protocol := range protocols {
-		compareAtWatermarks(t, protocol, k.partitions(t, protocol+".a"), revisions)
+	for protocol := range protocols {
+		compareAtWatermarks(t, protocol, registry, k.partitions(t, protocol+".a"), revisions)
 	}
 }
 
@@ -103,6 +112,7 @@ func (b *brokers) partitions(t *testing.T, topic string) map[int32][]*kgo.Record
 	reader := must(b.kafka.Client(kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords()))
 	defer reader.Close()
 	all := map[int32][]*kgo.Record{}
+	maps.DeleteFunc(ends[topic], func(_ int32, end kadm.ListedOffset) bool { return end.Offset == 0 })
 	for left := ends[topic]; len(left) > 0; {
 		fetches := reader.PollFetches(ctx)
 		check(t, ctx.Err())
@@ -125,13 +135,19 @@ type topicChange struct {
 }
 
 // parseChange returns a change with no id for a watermark.
-func parseChange(t *testing.T, record *kgo.Record) topicChange {
+func parseChange(t *testing.T, registry *kafkaserver.Registry, record *kgo.Record) topicChange {
 	headers := map[string]string{}
 	for _, header := range record.Headers {
 		headers[header.Key] = string(header.Value)
 	}
 	change := topicChange{commitTS: must(strconv.ParseUint(headers["commit_ts"], 10, 64))}
 	if headers["op"] == "watermark" {
+		return change
+	}
+	if record.Key[0] == 0 { // Avro
+		if change.id = fmt.Sprint(must(registry.Decode(record.Key))["id"]); record.Value != nil {
+			change.value = fmt.Sprint(must(registry.Decode(record.Value))["n"])
+		}
 		return change
 	}
 	var m struct {
@@ -154,16 +170,17 @@ func parseChange(t *testing.T, record *kgo.Record) topicChange {
 }
 
 // compareAtWatermarks applies, for each watermark, the records before it that it covers.
-func compareAtWatermarks(t *testing.T, what string, partitions map[int32][]*kgo.Record, revisions []revision) {
+func compareAtWatermarks(t *testing.T, what string, registry *kafkaserver.Registry, partitions map[int32][]*kgo.Record, revisions []revision) {
 	copies, reached := map[uint64]map[string]string{}, map[uint64]int{}
-	total, repeats, seen := 0, 0, map[topicChange]bool{}
+	total, repeats := 0, 0
 	for _, records := range partitions {
 		var changes []topicChange
 		var watermark uint64
+		seen := map[topicChange]bool{}
 		for _, record := range records {
-			change := parseChange(t, record)
+			change := parseChange(t, registry, record)
 			switch {
-			case change.id != "" && change.commitTS <= watermark && !seen[change]:
+			case change.id != "" && change.commitTS <= watermark:
 				t.Errorf("%s: %v came after the watermark %d", what, change, watermark)
 			case change.id != "":
 				if total++; seen[change] {
@@ -177,7 +194,12 @@ func compareAtWatermarks(t *testing.T, what string, partitions map[int32][]*kgo.
 				if reached[watermark]++; copies[watermark] == nil {
 					copies[watermark] = map[string]string{}
 				}
-				applyUpTo(copies[watermark], changes, watermark)
+				for id, value := range applyUpTo(changes, watermark) {
+					if _, twice := copies[watermark][id]; twice {
+						t.Errorf("%s: two partitions have the row %s at %d", what, id, watermark)
+					}
+					copies[watermark][id] = value
+				}
 			}
 		}
 	}
@@ -197,7 +219,8 @@ func compareAtWatermarks(t *testing.T, what string, partitions map[int32][]*kgo.
 	t.Logf("%s: %d watermarks, %d changes, %d of them repeats", what, len(copies), total, repeats)
 }
 
-func applyUpTo(rows map[string]string, changes []topicChange, ts uint64) {
+func applyUpTo(changes []topicChange, ts uint64) map[string]string {
+	rows := map[string]string{}
 	for _, change := range changes {
 		if change.commitTS > ts {
 			continue
@@ -206,4 +229,5 @@ func applyUpTo(rows map[string]string, changes []topicChange, ts uint64) {
 			delete(rows, change.id)
 		}
 	}
+	return rows
 }

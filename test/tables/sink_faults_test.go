@@ -62,10 +62,12 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 }
 
 // startSinks starts a process that runs only sinks.
-func (f *front) startSinks(t *testing.T, dir string) *proc.Process {
+func (f *front) startSinks(t *testing.T, dir string) *proc.Process { return f.serve(t, "only", dir) }
+
+func (f *front) serve(t *testing.T, sinks, dir string) *proc.Process {
 	address := proc.NewAddress()
 	host := must(proc.StartLogged(exec.Command(filepath.Join(bin, "fairfeed"), "serve", "--pd", f.pd, "--listen", address,
-		"--sinks", "only", "--sink-dir", dir, "--data-dir", t.TempDir()), filepath.Join(t.TempDir(), "log")))
+		"--sinks", sinks, "--sink-dir", dir, "--data-dir", t.TempDir()), filepath.Join(t.TempDir(), "log")))
 	t.Cleanup(func() {
 		host.Kill()
 		<-host.Done()

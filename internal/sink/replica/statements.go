@@ -104,14 +104,21 @@ func kindOf(diff Diff) string {
 
 // repartition empties the partitions whose rows go, and then gives the table its new ones.
 func repartition(d Dialect, t *Table, c *fairfeedv1.TableChange) (statements []string) {
-	former := c.Before.GetPartitioning()
-	for _, p := range former.GetPartitions() {
-		if !c.OldRows && slices.Contains(c.EmptiedPartitions, p.Id) {
+	// REMOVE PARTITIONING passes through one partition that has no method.
+	partition := func(table *fairfeedv1.Table) []string {
+		if table.GetPartitioning().GetMethod() == fairfeedv1.Partitioning_METHOD_UNSPECIFIED {
+			return nil
+		}
+		return d.Partition(t, table.Partitioning)
+	}
+	former := partition(c.Before)
+	for _, p := range c.Before.GetPartitioning().GetPartitions() {
+		if former != nil && !c.OldRows && slices.Contains(c.EmptiedPartitions, p.Id) {
 			statements = append(statements, fmt.Sprintf("ALTER TABLE %s TRUNCATE PARTITION %s", t.SQL(d), d.Quote(p.Name)))
 		}
 	}
-	switch present := d.Partition(t, c.After.Partitioning); {
-	case slices.Equal(present, d.Partition(t, former)):
+	switch present := partition(c.After); {
+	case slices.Equal(present, former):
 		return statements
 	case present == nil:
 		return append(statements, d.Unpartition(t, nil)...)
