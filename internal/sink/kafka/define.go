@@ -197,7 +197,7 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 		return w.commit()
 	}
 	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: row.Ranges(ids)}, BeforeTS: w.tables.TS + 1})
-	if err := w.purge(slices.DeleteFunc(slices.Clone(ids), w.tables.Spares), b, w.findRekeyed(ids, defined)); err != nil {
+	if err := w.purge(ids, b, w.findRekeyed(ids, defined)); err != nil {
 		return err
 	}
 	for _, id := range ids {

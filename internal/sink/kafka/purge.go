@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -27,11 +26,15 @@ type purge struct {
 	doomed *sorter.Spool
 }
 
-// purge deletes the rows of some ids that are in the register, as far as b is for them.
+// purge deletes the rows of some ids that are in the register, as far as b is for them. It describes their topics in any case.
 func (w *tableWriter) purge(ids []int64, b *bookmark, stops map[int64]error) error {
+	var names []string
 	starts := map[string][]int64{}
 	for _, id := range ids {
 		entry := w.register.tables[id]
+		if names = append(names, entry.Topic); w.eventsOnly || w.tables.Spares(id) {
+			continue
+		}
 		from := make([]int64, w.register.topics[entry.Topic].Partitions)
 		copy(from, entry.From)
 		for partition, other := range starts[entry.Topic] {
@@ -39,11 +42,11 @@ func (w *tableWriter) purge(ids []int64, b *bookmark, stops map[int64]error) err
 		}
 		starts[entry.Topic] = from
 	}
-	topics := w.topicsNamed(slices.Collect(maps.Keys(starts)))
-	if err := w.lookFor(topics); err != nil || w.eventsOnly {
+	topics := w.topicsNamed(names)
+	if err := w.lookFor(topics); err != nil {
 		return err
 	}
-	for _, topic := range slices.DeleteFunc(topics, func(topic *description) bool { return !w.isIntact(topic) }) {
+	for _, topic := range slices.DeleteFunc(topics, func(topic *description) bool { return starts[topic.name] == nil || !w.isIntact(topic) }) {
 		if err := w.purgeTopic(topic, starts[topic.name], b, stops); err != nil {
 			return err
 		}

@@ -345,3 +345,11 @@ func TestAnEmptyTopicGoesToTheFirstEncodingThatCommits(t *testing.T) {
 		})
 	}
 }
+
+func TestAnArchiveKeepsTheTopicOfATableThatWentWhileItWasAway(t *testing.T) {
+	f, asArchive := newFixture(t), func(part *destination.Part) { part.Skips.Drop = true }
+	w := f.openTables("{table}?", asArchive)
+	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")))
+	must(t, f.openTables("{table}?", asArchive).list(newDefinition(6, "u")))
+	f.expectMessages("t", "INSERT t 1=a")
+}
