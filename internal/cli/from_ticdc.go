@@ -41,7 +41,9 @@ func newFromTiCDCCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			changefeed.Config = string(text)
+			if changefeed.Config = string(text); strings.TrimSpace(changefeed.Config) == "" {
+				return usagef("%s is empty; for a changefeed that has no file, and so follows every table, leave out --config", path)
+			}
 		}
 		if changefeed.Name == "" && (path == "" || path == "-") {
 			return usagef("missing --changefeed-id")
