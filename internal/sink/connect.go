@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -96,7 +97,11 @@ func (o *outage) due(err error) bool {
 }
 
 func (o *outage) watchCall(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	return o.note(invoke(ctx, method, request, reply, conn, options...))
+	err := invoke(ctx, method, request, reply, conn, options...)
+	if method == pullerv1.Leases_AwaitTurn_FullMethodName && status.Code(err) == codes.DeadlineExceeded {
+		return err // Its turn has not come, and another attempt would begin the wait again.
+	}
+	return o.note(err)
 }
 
 func (o *outage) watchRows(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {

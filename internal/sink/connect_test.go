@@ -4,12 +4,14 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -47,5 +49,24 @@ func TestRefusedStreamsAreReportedWhileOtherCallsSucceed(t *testing.T) {
 	}
 	if reported == nil || !strings.Contains(reported.Error(), "peer token") {
 		t.Errorf("it reported %v", reported)
+	}
+}
+
+func TestAWaitForItsTurnIsNoOutage(t *testing.T) {
+	timesOut := func(context.Context, string, any, any, *grpc.ClientConn, ...grpc.CallOption) error {
+		time.Sleep(time.Second)
+		return status.FromContextError(context.DeadlineExceeded).Err()
+	}
+	for method, want := range map[string]bool{pullerv1.Leases_AwaitTurn_FullMethodName: false, fairfeedv1.Fairfeed_Ack_FullMethodName: true} {
+		synctest.Test(t, func(t *testing.T) {
+			reported := false
+			calls := &outage{report: func(error) { reported = true }}
+			for range 10 {
+				_ = calls.watchCall(t.Context(), method, nil, nil, nil, timesOut)
+			}
+			if reported != want {
+				t.Errorf("ten seconds of timeouts of %s were reported: %v", method, reported)
+			}
+		})
 	}
 }
