@@ -142,6 +142,21 @@ func insists(owner, here answer, at place, insisted bool) bool {
 	}
 }
 
+// chooseFirst returns the slice's owner, unless that is known to be slow and an heir is ready.
+func (p *piece) chooseFirst(ctx context.Context) string {
+	pullers, avoids := *p.pullers.Load(), p.merger.Avoids
+	if avoids == nil || len(pullers) == 1 || !avoids(pullers[0]) || avoids(pullers[1]) {
+		return pullers[0]
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if heir, _ := p.merger.Cluster.Probe(ctx, pullers[1], p.leg(pullers[1], p.place())); !(answer{ProbeResponse: heir}).ready() {
+		return pullers[0]
+	}
+	p.merger.record.Leave(pullers[0], outrunAfter)
+	return pullers[1]
+}
+
 // choose asks the pullers that could serve the piece, and returns the one to read from.
 func (p *piece) choose(ctx context.Context, at func() place) string {
 	candidates := p.candidates(at().home)

@@ -1,7 +1,10 @@
 package merge
 
 import (
+	"context"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
@@ -39,5 +42,30 @@ func TestAPieceInsistsOnlyIfTheOwnerCannotServeIt(t *testing.T) {
 	}
 	if insists(answer{}, answer{}, place{silent: 2 * time.Second}, true) {
 		t.Error("a piece insists on leaving a quiet owner, only because that was starting")
+	}
+}
+
+func TestANewStreamBeginsAtAReadyHeirOfAnOwnerThatIsKnownToBeSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		avoided []string
+		heir    condition
+		want    string
+	}{
+		"the owner is slow":    {avoided: []string{"a"}, want: "b"},
+		"so is the heir":       {avoided: []string{"a", "b"}, want: "a"},
+		"the heir has no copy": {avoided: []string{"a"}, heir: condition{cold: true}, want: "a"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newFakeCluster(1)
+			cluster.set("b", c.heir)
+			time.AfterFunc(100*time.Millisecond, func() {
+				if cluster.legsAt(c.want) != 1 {
+					t.Errorf("%s, and the first leg is not at %s", name, c.want)
+				}
+			})
+			cluster.runAMinute(t, func(_ context.Context, config *Config) {
+				config.Avoids = func(puller string) bool { return slices.Contains(c.avoided, puller) }
+			})
+		})
 	}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Cluster Cluster
 	// Zone, if set, is the reader's. It then prefers the pullers there.
 	Zone string
+	// Avoids, if set, reports whether this process knows a puller to be slow or full, which a new stream would take seconds to find out.
+	Avoids func(puller string) bool
 	// Memory bounds the record of delivered changes. When it runs out, the next change of leg is a rewind.
 	Memory *budget.Bytes
 	// Plain says that the consumer's library may refuse a large message. A position that would be one owes some scanned keys again.

@@ -128,7 +128,9 @@ func FailingPuller(address string, err error) string {
 }
 
 func (p *piece) run(ctx context.Context) error {
-	p.puller = cmp.Or(p.puller, p.owner())
+	if p.puller == "" {
+		p.puller = p.chooseFirst(ctx)
+	}
 	for failures := 0; p.awaitGuide(ctx); {
 		from, separated := p.progress.TS, p.inherited != nil
 		last, err := p.read(ctx)

@@ -88,7 +88,7 @@ func (r *schemaReader) run(ctx context.Context, rows merge.Config) (err error) {
 				Reader: plan.Reader, Ranges: keys.Set{schema.Keys}.Proto(), ResumeTs: r.pausedTS, Layout: plan.Layout, Established: true, ProbeRestMs: plan.ProbeRestMs,
 			},
 			Selection: &pullerv1.Selection{Schemas: true, FromTs: r.startTS, Unchanged: true, ByTable: r.byTable},
-			Cluster:   unchangedTaker{rows.Cluster, r}, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
+			Cluster:   unchangedTaker{rows.Cluster, r}, Avoids: rows.Avoids, Memory: rows.Memory, Changes: r.collect, Event: r.handle,
 		})
 		if errors.Is(err, errBacklogFull) {
 			clear(r.unresolved)

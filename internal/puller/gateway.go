@@ -30,12 +30,13 @@ type gateway struct {
 	narrow    pipeline.Narrow
 	shedder   *shedder
 	shedCause func(*leg.Relay) string
+	avoids    func(puller string) bool
 }
 
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
 		Service: service, consumers: p.consumers, narrow: p.narrowing, memory: budget.New(p.bufferShare(gatewayShare)),
-		shedder: &shedder{logger: p.config.Logger}, shedCause: p.shedCause,
+		shedder: &shedder{logger: p.config.Logger}, shedCause: p.shedCause, avoids: p.health.Avoids,
 		sorting: pipeline.Sorting{Memory: budget.New(p.bufferShare(gatewayShare) / 2), Disk: p.backfill.Disk},
 		cluster: gatewayCluster{self: p.config.Advertise, zone: p.config.Zone, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
 	}
@@ -64,8 +65,10 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 		return relay.Send(func() error { return stream.Send(event) })
 	}
 	source := pipeline.Source{
-		Merge: merge.Config{Ranges: g.shareRanges, Cluster: cluster, Zone: cluster.zone, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0},
-		Open:  g.consumers.open, Sorting: g.sorting, Narrow: g.narrow, RowsAsJSON: protocol.WantsJSON(ctx),
+		Merge: merge.Config{
+			Ranges: g.shareRanges, Cluster: cluster, Zone: cluster.zone, Avoids: g.avoids, Memory: g.memory, Spare: g.cluster.spare(relay), Plain: request.Protocol == 0,
+		},
+		Open: g.consumers.open, Sorting: g.sorting, Narrow: g.narrow, RowsAsJSON: protocol.WantsJSON(ctx),
 	}
 	run := func(send lease.Send) error { return source.Run(ctx, request, plan, pipeline.ToMessages(send)) }
 	if request.Peek || request.Protocol != 0 {

@@ -14,7 +14,10 @@ import (
 )
 
 func (p *Puller) newHealthBoard() *health.Board {
-	return health.NewBoard(health.Config{Self: p.config.Advertise, Measure: p.measureHealth, Peers: p.otherPullers, Dial: p.peers.Conn})
+	return health.NewBoard(health.Config{
+		Self: p.config.Advertise, Measure: p.measureHealth, HoldsBack: func() bool { return p.headroom.Pressure().Owed },
+		Peers: p.otherPullers, Dial: p.peers.Conn,
+	})
 }
 
 // otherPullers includes those that have lost only etcd.
@@ -38,7 +41,7 @@ func (p *Puller) measureHealth() health.Health {
 		own.Cause += ", and " + suspect
 	}
 	own.Congested = p.sockets.Congested()
-	own.Saturated = p.headroom.Pressure().Owed || slices.ContainsFunc(p.headroom.Report().Resources, (*fairfeedv1.Headroom_Resource).GetOverCapacity)
+	own.Saturated = p.feed.Saturated() > health.Margin || slices.ContainsFunc(p.headroom.Report().Resources, (*fairfeedv1.Headroom_Resource).GetOverCapacity)
 	return own
 }
 

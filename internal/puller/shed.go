@@ -62,8 +62,10 @@ func (p *Puller) shedCause(relay *leg.Relay) string {
 	switch self, host := p.config.Advertise, relay.WaitsForPathTo(); {
 	case p.health.Slow(self):
 		return p.health.Of(self).Cause
-	case host == "" || slices.ContainsFunc(p.headroom.Report().Resources, fullLink): // That is for the layout to mend.
-	case p.health.HasBetterPath(host):
+	case slices.ContainsFunc(p.headroom.Report().Resources, fullLink): // That is for the layout to mend.
+	case p.health.Avoids(self): // It takes seconds more to measure how late that makes it.
+		return "it has less room than another puller"
+	case host != "" && p.health.HasBetterPath(host):
 		return "its path to the consumer is slow"
 	}
 	return ""

@@ -29,6 +29,8 @@ type Config struct {
 	Self string
 	// Measure returns the process's own health at this moment.
 	Measure func() Health
+	// HoldsBack, if set, reports whether an established stream waits for room. That is no sign of much unless it lasts.
+	HoldsBack func() bool
 	// Peers lists the other pullers.
 	Peers func() []string
 	Dial  func(address string) grpc.ClientConnInterface
@@ -64,18 +66,19 @@ func (b *Board) Run(ctx context.Context) {
 	defer asking.Wait()
 	for rested := time.Duration(0); wait.Sleep(ctx, interval); rested += interval {
 		own, addresses := b.config.Measure(), b.config.Peers()
+		holdsBack := b.config.HoldsBack != nil && b.config.HoldsBack()
 		due := rested >= callSpacing*time.Duration(len(addresses))-interval
 		if due {
 			rested = -interval
 		}
 		b.mu.Lock()
 		own.Delay = max(own.Delay, time.Since(b.sampledAt)-2*interval) // The process may have been paused.
-		if own.HasRoom() {
+		if own.HasRoom() && !holdsBack {
 			b.shortage = max(b.shortage-interval, 0)
 		} else {
 			b.shortage = min(b.shortage+interval, longestShortage)
 		}
-		own.Saturated = b.shortage > briefShortage
+		own.Saturated = own.Saturated || b.shortage > briefShortage
 		b.samples, b.sampledAt = [lastingSamples]Health(append(b.samples[1:], own)), time.Now()
 		maps.DeleteFunc(b.peers, func(address string, _ *peer) bool { return !slices.Contains(addresses, address) })
 		for _, address := range addresses {
@@ -143,12 +146,22 @@ func (b *Board) Proven() bool {
 }
 
 // Slow reports whether some other puller has room, and is clearly better than the one at address.
-func (b *Board) Slow(address string) bool {
+func (b *Board) Slow(address string) bool { return b.beside(address, Health.SlowBeside) }
+
+// beside reports whether the puller at address has no room, and is worse than some other.
+func (b *Board) beside(address string, worse func(judged, other Health) bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	judged := b.ofLocked(address)
-	return judged.Late() && slices.ContainsFunc(append(slices.Collect(maps.Keys(b.peers)), b.config.Self), func(other string) bool {
-		return judged.SlowBeside(b.ofLocked(other))
+	return !judged.HasRoom() && slices.ContainsFunc(append(slices.Collect(maps.Keys(b.peers)), b.config.Self), func(other string) bool {
+		return worse(judged, b.ofLocked(other))
+	})
+}
+
+// Avoids reports whether a puller is slow, or saturated while another has room. A stream that is late there is better off elsewhere.
+func (b *Board) Avoids(address string) bool {
+	return b.beside(address, func(judged, other Health) bool {
+		return judged.SlowBeside(other) || judged.Saturated && other.HasRoom()
 	})
 }
 

@@ -128,3 +128,19 @@ func TestAPullerThatIsFreshForAMomentIsNoAlternative(t *testing.T) {
 		}
 	})
 }
+
+func TestASaturatedPullerIsAvoidedOnlyBesideOneThatHasRoom(t *testing.T) {
+	for peerDelay, want := range map[time.Duration]bool{0: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			board := NewBoard(Config{
+				Self: "self", Measure: func() Health { return Health{Saturated: true} },
+				Peers: func() []string { return []string{"peer"} }, Dial: func(string) grpc.ClientConnInterface { return machine{delay: peerDelay} },
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if board.Run(ctx); board.Avoids("self") != want || board.Slow("self") {
+				t.Errorf("beside a delay of %v it is avoided: %v, and slow: %v", peerDelay, board.Avoids("self"), board.Slow("self"))
+			}
+		})
+	}
+}

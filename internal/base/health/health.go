@@ -19,7 +19,7 @@ type Health struct {
 	Delay time.Duration
 	// Cause says in a few words what is slow about it, while it is late.
 	Cause string
-	// Saturated says that it has lately had no room for its own work. A full puller is fresh for a moment now and then.
+	// Saturated says that it has no room for its own work, or has lately had none: a full puller is fresh for a moment now and then.
 	Saturated bool
 	// Congested lists the hosts to which its changes have just had to wait for the network.
 	Congested []string
