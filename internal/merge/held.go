@@ -44,7 +44,6 @@ func (p *piece) awaitGuide(ctx context.Context) bool {
 // claimLog has one puller keep the changes that the piece has yet to read, which would otherwise be the first to go from a full disk.
 func (p *piece) claimLog(ctx context.Context) {
 	if p.members == nil && p.place().away {
-		p.insists = true // until it has seen whether the owner has those changes
 		p.puller = p.choose(ctx, p.place)
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)

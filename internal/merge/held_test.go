@@ -146,9 +146,6 @@ func (c claimedLogs) Probe(_ context.Context, puller string, leg *pullerv1.Leg) 
 			c.claims[puller]++
 		}
 	})
-	if puller == "a" && version > 2 && !leg.Insists {
-		return nil, errUnavailable // It has lost the slice for being late.
-	}
 	return &pullerv1.ProbeResponse{Abreast: true, Covers: puller == "a" || c.shared, ResolvedTs: lastTS, LayoutVersion: version}, nil
 }
 

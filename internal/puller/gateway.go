@@ -29,14 +29,14 @@ type gateway struct {
 	sorting   pipeline.Sorting
 	narrow    pipeline.Narrow
 	shedder   *shedder
-	shedCause func(*leg.Relay) string
+	shedCause func(_ *leg.Relay, isFarBehind bool) string
 	avoids    func(puller string) bool
 }
 
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
 		Service: service, consumers: p.consumers, narrow: p.narrowing, memory: budget.New(p.bufferShare(gatewayShare)),
-		shedder: &shedder{logger: p.config.Logger}, shedCause: p.shedCause, avoids: p.health.Avoids,
+		shedder: &shedder{logger: p.config.Logger, now: p.feed.Now}, shedCause: p.shedCause, avoids: p.health.Avoids,
 		sorting: pipeline.Sorting{Memory: budget.New(p.bufferShare(gatewayShare) / 2), Disk: p.backfill.Disk},
 		cluster: gatewayCluster{self: p.config.Advertise, zone: p.config.Zone, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
 	}
@@ -58,7 +58,7 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	defer leave()
 	cluster := g.cluster
 	cluster.relay = relay
-	ctx, sent, stop := g.shedder.watch(ctx, plan.Reader, func() string { return g.shedCause(relay) })
+	ctx, sent, stop := g.shedder.watch(ctx, plan.Reader, func(isFarBehind bool) string { return g.shedCause(relay, isFarBehind) })
 	defer stop()
 	forward := func(event *fairfeedv1.SubscribeResponse) error {
 		defer sent(event.GetCheckpoint().GetWatermark())

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -25,17 +26,20 @@ const shedAfter, shedCheck = time.Second + health.Margin, 250 * time.Millisecond
 // shedder ends a merged stream that another puller would serve sooner. Its consumer cannot tell, and reconnects only if it ends.
 type shedder struct {
 	logger *slog.Logger
+	// now is the store's time.
+	now func() uint64
 	// sentAway keeps a consumer that has only this address, or a thin link of its own, from being sent away again and again.
 	sentAway health.Record
 }
 
 // watch returns the context of a stream, and a function that takes its watermarks.
-func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func() string) (_ context.Context, sent func(watermark uint64), stop func()) {
+func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func(isFarBehind bool) string) (_ context.Context, sent func(watermark uint64), stop func()) {
 	ctx, end := context.WithCancelCause(ctx)
 	var alarm *time.Timer
+	var latest atomic.Uint64
 	alarm = time.AfterFunc(math.MaxInt64, func() {
 		name := fmt.Sprint(reader.SubscriptionId, reader.Part)
-		if cause := cause(); cause != "" && s.sentAway.Handicap(name) == 0 {
+		if cause := cause(tso.Sub(s.now(), latest.Load()) > farBehind); cause != "" && s.sentAway.Handicap(name) == 0 {
 			s.sentAway.Leave(name, shedAfter)
 			s.logger.Warn("sent a consumer away, to resume at a fresher puller", "subscription", reader.Name, "part", reader.Part, "cause", cause)
 			end(status.Errorf(codes.Unavailable, "the stream is falling behind at this puller, since %s; resume it at another", cause))
@@ -48,6 +52,7 @@ func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func
 		if watermark == 0 || reader.Session == 0 {
 			return
 		}
+		latest.Store(watermark)
 		lag := time.Since(tso.Time(watermark))
 		leastLag = min(leastLag, lag)
 		// One that has never been fresh here may have just been sent away. Each move repeats rows, so it is given longer.
@@ -58,12 +63,13 @@ func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func
 }
 
 // shedCause returns why a late stream would be fresher at another puller, or "".
-func (p *Puller) shedCause(relay *leg.Relay) string {
-	switch self, host := p.config.Advertise, relay.WaitsForPathTo(); {
+// One that is far behind fills any path, and waits for room at any puller. It goes only from a path that carries less than it needs.
+func (p *Puller) shedCause(relay *leg.Relay, isFarBehind bool) string {
+	switch self, host := p.config.Advertise, relay.WaitsForPathTo(isFarBehind); {
 	case p.health.Slow(self):
 		return p.health.Of(self).Cause
 	case slices.ContainsFunc(p.headroom.Report().Resources, fullLink): // That is for the layout to mend.
-	case p.health.Avoids(self): // It takes seconds more to measure how late that makes it.
+	case !isFarBehind && p.health.Avoids(self): // It takes seconds more to measure how late that makes it.
 		return "it has less room than another puller"
 	case host != "" && p.health.HasBetterPath(host):
 		return "its path to the consumer is slow"

@@ -28,11 +28,11 @@ func TestAMergedStreamIsSentAwayOnlyIfItIsLateAndAnotherPullerWouldDoBetter(t *t
 		"it is late at a slow puller": {0.5, "it is slow", 3},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, sentAways := &shedder{logger: slog.New(slog.DiscardHandler)}, 0
+			s, sentAways := newShedder(), 0
 			twoMinutes, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
 			for twoMinutes.Err() == nil {
-				ctx, sent, stop := s.watch(twoMinutes, &pullerv1.Reader{Session: 1}, func() string { return c.cause })
+				ctx, sent, stop := s.watch(twoMinutes, &pullerv1.Reader{Session: 1}, func(bool) string { return c.cause })
 				for reached := time.Now().Add(-time.Hour); wait.Sleep(ctx, time.Second); { // The clocks need not agree.
 					reached = reached.Add(time.Duration(c.pace * float64(time.Second)))
 					sent(tso.FromTime(reached))
@@ -51,12 +51,31 @@ func TestAMergedStreamIsSentAwayOnlyIfItIsLateAndAnotherPullerWouldDoBetter(t *t
 func TestAStreamThatOpensLateIsGivenLongerBeforeItIsSentAwayAgain(t *testing.T) {
 	for lag, want := range map[time.Duration]time.Duration{time.Second: shedAfter, 2 * shedAfter: 3 * shedAfter, time.Hour: 5 * shedAfter} {
 		synctest.Test(t, func(t *testing.T) {
-			s, began := &shedder{logger: slog.New(slog.DiscardHandler)}, time.Now()
-			ctx, sent, stop := s.watch(t.Context(), &pullerv1.Reader{Session: 1}, func() string { return "its path is slow" })
+			s, began := newShedder(), time.Now()
+			ctx, sent, stop := s.watch(t.Context(), &pullerv1.Reader{Session: 1}, func(bool) string { return "its path is slow" })
 			defer stop()
 			sent(tso.FromTime(began.Add(-lag)))
 			if <-ctx.Done(); time.Since(began) != want {
 				t.Errorf("with a lag of %v it was sent away after %v", lag, time.Since(began))
+			}
+		})
+	}
+}
+
+func newShedder() *shedder {
+	return &shedder{logger: slog.New(slog.DiscardHandler), now: func() uint64 { return tso.FromTime(time.Now()) }}
+}
+
+func TestAStreamThatIsFarBehindNeedsAStrongerReasonToBeSentAway(t *testing.T) {
+	for lag, want := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, sent, stop := newShedder().watch(t.Context(), &pullerv1.Reader{Session: 1}, func(isFarBehind bool) string {
+				return map[bool]string{false: "its path is busy"}[isFarBehind]
+			})
+			defer stop()
+			sent(tso.FromTime(time.Now().Add(-lag)))
+			if sentAway := !wait.Sleep(ctx, time.Minute); sentAway != want {
+				t.Errorf("with a lag of %v, its being sent away is %v", lag, sentAway)
 			}
 		})
 	}

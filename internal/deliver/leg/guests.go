@@ -11,11 +11,11 @@ import (
 )
 
 // declines returns why the puller leaves a leg to its slice's owner, or nil. A leg of schemas costs no second copy.
-func (s *Service) declines(request *pullerv1.Leg) error {
+func (s *Service) declines(request *pullerv1.Leg, progressTS uint64) error {
 	if s.config.Declines == nil || request.GetSelection().GetSchemas() {
 		return nil
 	}
-	return s.config.Declines(keys.FromProto(request.GetSpan()), request.GetInsists())
+	return s.config.Declines(keys.FromProto(request.GetSpan()), progressTS, request.GetInsists())
 }
 
 // SendBack ends the legs that the puller would now decline, so that no reader keeps it from giving up a second copy.
@@ -31,7 +31,7 @@ func (s *Service) SendBack() {
 	}
 	s.mu.Unlock()
 	for _, l := range legs {
-		if err := s.declines(l.request.Leg); err != nil {
+		if err := s.declines(l.request.Leg, l.progress().TS); err != nil {
 			l.sendBack(err)
 		}
 	}

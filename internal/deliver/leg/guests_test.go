@@ -27,7 +27,7 @@ func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
 	var late atomic.Bool
 	f.config.Feed, f.config.Log, f.config.Starts = followed, log, start.New(followed, f.catalog, nil)
 	f.config.Backfill.Gate = f.config.Sends
-	f.config.Declines = func(_ keys.Range, insists bool) error {
+	f.config.Declines = func(_ keys.Range, _ uint64, insists bool) error {
 		if late.Load() && !insists {
 			return status.Error(codes.Unavailable, "go to the owner")
 		}

@@ -86,7 +86,7 @@ func (l *leg) chooseOrigin(ctx context.Context) (string, error) {
 	go func() {
 		for wait.Sleep(ctx, originInterval) {
 			now, err := s.origin(request, l.ranges, func() bool { return origin == "" || hasCopy() })
-			if err != nil || now != origin || origin != "" && s.declines(request) != nil {
+			if err != nil || now != origin || origin != "" && s.declines(request, l.progress().TS) != nil {
 				l.sendBack(errNewOrigin)
 			}
 		}

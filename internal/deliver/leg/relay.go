@@ -36,8 +36,8 @@ func (r *Relay) Serve(ctx context.Context, request *pullerv1.ReadRequest, send f
 // Send makes one send to the consumer.
 func (r *Relay) Send(send func() error) error { return r.guard.Relay(send) }
 
-// WaitsForPathTo returns the consumer's host if the stream is late for the network, and otherwise "".
-func (r *Relay) WaitsForPathTo() string { return r.guard.ShortTo() }
+// WaitsForPathTo is headroom.Guard.ShortTo.
+func (r *Relay) WaitsForPathTo(andLoses bool) string { return r.guard.ShortTo(andLoses) }
 
 // AwaitSpare waits until the puller can spare its link, in and out, for bytes that a newcomer gets from another puller.
 func (r *Relay) AwaitSpare(ctx context.Context, bytes int) error {

@@ -122,8 +122,14 @@ func (g *Guard) Relay(send func() error) error {
 }
 
 // ShortTo returns the consumer's host if the stream is waiting for the network, and otherwise "".
-func (g *Guard) ShortTo() string {
-	if g.Short("") == "" {
+// With andLoses its connection must also carry less than its streams' changes need, which takes seconds to measure.
+func (g *Guard) ShortTo(andLoses bool) string {
+	if g.socket == nil {
+		return ""
+	}
+	g.sockets.mu.Lock()
+	defer g.sockets.mu.Unlock()
+	if path := &g.socket.path; path.state == pathClear || andLoses && path.rate >= float64(g.socket.needed.Load()) {
 		return ""
 	}
 	return g.socket.remote.IP.String()
