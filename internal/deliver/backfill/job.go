@@ -64,8 +64,10 @@ type Pool struct {
 	unbounded atomic.Int64
 	// lastMeanBytes is the latest meanBytes of any job, from which the next one starts.
 	lastMeanBytes atomic.Int64
-	sharing       sharedReads
-	scans         scans
+	// readsByNode has the allReads of each.
+	readsByNode sync.Map
+	sharing     sharedReads
+	scans       scans
 }
 
 // Jobs returns how many are running.
@@ -282,6 +284,7 @@ func (j *Job) stop() {
 	}()
 	j.outbox.close()
 	for r := range j.finished {
+		j.routes.returned(r.task)
 		r.discard()
 	}
 	j.lists.dropAll()

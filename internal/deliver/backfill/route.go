@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -68,14 +69,17 @@ type node struct {
 	// ready is those that await their next read, in the order of compareTurns, and reads those that have one.
 	ready []*task
 	reads map[*task]struct{}
+	// allReads counts those of all the pool's jobs there.
+	allReads *atomic.Int64
 	// inLine is the context in which its reads wait for the gate and a slot. Recall ends those waits.
 	inLine context.Context
 	recall context.CancelCauseFunc
 }
 
-// attention is the share of the node's tasks that would have a read, if it got one more.
+// attention is the puller's reads at the node, if it got one more, for each of the job's tasks there. Other jobs' reads count,
+// or those that wait behind more urgent ones would gather at some nodes by chance, and keep the memory while others had none.
 func (n *node) attention() float64 {
-	return float64(len(n.reads)+1) / float64(len(n.reads)+len(n.ready))
+	return float64(n.allReads.Load()+1) / float64(len(n.reads)+len(n.ready))
 }
 
 // compareTurns puts hurried tasks first, and each kind in the job's order.
@@ -172,13 +176,17 @@ func (r *router) nextPaused() *task {
 
 func (r *router) lend(t *task) *task {
 	t.node.reads[t] = struct{}{}
+	t.node.allReads.Add(1)
 	if t.due.IsZero() {
 		t.since, t.due = r.request.Clock(t.number)
 	}
 	return t
 }
 
-func (r *router) returned(t *task) { delete(t.node.reads, t) }
+func (r *router) returned(t *task) {
+	delete(t.node.reads, t)
+	t.node.allReads.Add(-1)
+}
 
 // enqueue makes t ready for its next read.
 func (r *router) enqueue(t *task) {
@@ -343,7 +351,8 @@ func (r *router) divide(parent *task, routes []tikv.Route) {
 func (r *router) node(id uint64) *node {
 	i := sort.Search(len(r.nodes), func(i int) bool { return r.nodes[i].id >= id })
 	if i == len(r.nodes) || r.nodes[i].id != id {
-		n := &node{id: id, reads: make(map[*task]struct{})}
+		allReads, _ := r.pool.readsByNode.LoadOrStore(id, new(atomic.Int64))
+		n := &node{id: id, reads: make(map[*task]struct{}), allReads: allReads.(*atomic.Int64)}
 		n.inLine, n.recall = context.WithCancelCause(r.life)
 		r.nodes = slices.Insert(r.nodes, i, n)
 	}
