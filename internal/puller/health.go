@@ -40,7 +40,7 @@ func (p *Puller) measureHealth() health.Health {
 	if suspect := p.headroom.Suspect(); suspect != "" {
 		own.Cause += ", and " + suspect
 	}
-	own.Congested = p.sockets.Congested()
+	own.Congested, own.Scanning = p.sockets.Congested(), p.backfill.Scanning()
 	own.Saturated = p.feed.Saturated() > health.Margin || slices.ContainsFunc(p.headroom.Report().Resources, (*fairfeedv1.Headroom_Resource).GetOverCapacity)
 	return own
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // maxDictionaryBytes has two seconds of 8 MB/s from one origin, and as long for the proxy to use them.
@@ -49,6 +50,17 @@ func (z zone) Origin(ranges keys.Set, insists bool, hasCopy func() bool) (string
 		return "", status.Errorf(codes.Unavailable, "the puller is no proxy for %s, which is late or gone", pullers[0])
 	}
 	return pullers[0], nil
+}
+
+// lookupNear keeps pages in the puller's zone. But while its slots are what a snapshot waits for, the leaders
+// in a zone that no puller is scanning serve their own, since time counts for more than cost.
+func (p *Puller) lookupNear(ctx context.Context, set keys.Set, limit int, slotsFull bool) ([]tikv.Route, keys.Set, error) {
+	busy := map[string]bool{}
+	for _, member := range p.member.View().Members {
+		health := p.health.Of(member.Address)
+		busy[member.Zone] = busy[member.Zone] || health.Scanning && !health.Gone
+	}
+	return p.store.LookupNear(ctx, set, limit, func(zone string) bool { return slotsFull && !busy[zone] })
 }
 
 func (p *Puller) sliceAt(key string) *fairfeedv1.Slice {

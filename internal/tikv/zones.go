@@ -31,14 +31,15 @@ func (s *Store) noteZones(nodes []Node) {
 	s.zones.Store(&zones)
 }
 
-// LookupNear is Lookup for pages. A shard that is led outside the caller's zone is routed to a sound follower inside, if it has one.
-func (s *Store) LookupNear(ctx context.Context, set keys.Set, limit int) (routes []Route, rest keys.Set, err error) {
+// LookupNear is Lookup for pages. A shard that is led outside the caller's zone is routed to a sound follower inside, if it has one,
+// unless worthCrossing says so of the leader's zone.
+func (s *Store) LookupNear(ctx context.Context, set keys.Set, limit int, worthCrossing func(zone string) bool) ([]Route, keys.Set, error) {
 	zones := *s.zones.Load()
 	near := func(peer *metapb.Peer) bool {
 		return s.config.Zone != "" && zones[peer.GetStoreId()].Zone == s.config.Zone
 	}
 	return s.lookup(ctx, set, limit, func(region *router.Region) *metapb.Peer {
-		if near(region.Leader) {
+		if near(region.Leader) || worthCrossing(zones[region.Leader.GetStoreId()].Zone) {
 			return region.Leader
 		}
 		for _, peer := range region.Meta.GetPeers() {

@@ -40,6 +40,7 @@ func TestPagesAreRoutedOnlyToASoundFollowerInTheOwnZone(t *testing.T) {
 	}{
 		"a follower":     {"east", func(*Store, *router.Region) {}, east},
 		"a near leader":  {"west", func(*Store, *router.Region) {}, leader},
+		"worth crossing": {"east", func(*Store, *router.Region) {}, leader},
 		"no zone":        {"", func(*Store, *router.Region) {}, leader},
 		"no peer there":  {"north", func(*Store, *router.Region) {}, leader},
 		"down":           {"east", func(_ *Store, r *router.Region) { r.DownPeers = []*metapb.Peer{east} }, leader},
@@ -53,7 +54,7 @@ func TestPagesAreRoutedOnlyToASoundFollowerInTheOwnZone(t *testing.T) {
 			t.Fatal(err)
 		}
 		test.spoil(store, region)
-		routes, _, err := store.LookupNear(t.Context(), keys.Set{keys.Everything}, 1)
+		routes, _, err := store.LookupNear(t.Context(), keys.Set{keys.Everything}, 1, func(zone string) bool { return zone == "west" && name == "worth crossing" })
 		if err != nil || routes[0].Peer != test.want.Id || routes[0].Node != test.want.StoreId || routes[0].Follower != (test.want == east) {
 			t.Errorf("%s: got %+v and %v", name, routes, err)
 		}

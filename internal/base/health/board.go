@@ -104,14 +104,17 @@ func (b *Board) ask(ctx context.Context, address string, p *peer) {
 	defer b.mu.Unlock()
 	*p = peer{said: Health{
 		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(), Congested: answer.GetCongested(), Saturated: answer.GetSaturated(),
-		Gone: err != nil && status.Code(err) != codes.Unimplemented, // A puller of the last release has answered, and counts as fresh.
+		Scanning: answer.GetScanning(),
+		Gone:     err != nil && status.Code(err) != codes.Unimplemented, // A puller of the last release has answered, and counts as fresh.
 	}}
 }
 
 // Answer is this process's answer to a heartbeat.
 func (b *Board) Answer() *peerv1.HeartbeatResponse {
 	own := b.Of(b.config.Self)
-	return &peerv1.HeartbeatResponse{DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause, Congested: own.Congested, Saturated: own.Saturated}
+	return &peerv1.HeartbeatResponse{
+		DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause, Congested: own.Congested, Saturated: own.Saturated, Scanning: own.Scanning,
+	}
 }
 
 // Of returns the health of this process or a peer. One that is not listed is gone.

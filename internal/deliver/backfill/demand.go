@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"sync/atomic"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
@@ -17,6 +18,8 @@ const (
 type demand struct {
 	// extraPages is how many more than pagesPerShare its memory is divided into.
 	extraPages int
+	// slotsFull says that its last page had to wait for a slot.
+	slotsFull bool
 	// lacksMemory says that only its share keeps it from starting more reads, and unsent that its receiver does.
 	lacksMemory, unsent atomic.Bool
 }
@@ -30,9 +33,12 @@ func (d *demand) pageBytes(share int64) int {
 // learn follows a read. A slot reads at a fixed speed, so where memory does not reach to all
 // of them, smaller pages bring more. Where they are all in use, larger ones waste less of them.
 func (d *demand) learn(r *read, slots int) {
-	switch {
-	case r.slotTime == 0:
-	case r.slotWait*freeSlotParts >= r.slotTime:
+	if r.slotTime == 0 {
+		return
+	}
+	r.job.pool.lastPage.Store(new(time.Now()))
+	switch d.slotsFull = r.slotWait*freeSlotParts >= r.slotTime; {
+	case d.slotsFull:
 		d.extraPages = max(d.extraPages-1, 0)
 	case d.lacksMemory.Load():
 		d.extraPages = min(d.extraPages+1, readsPerSlot*slots)

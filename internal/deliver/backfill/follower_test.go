@@ -13,12 +13,13 @@ import (
 // followed is a store in which node 1 is near, and has a follower of every shard that it does not lead.
 type followed struct {
 	*fakeStore
-	readyAt   time.Time
-	hangs     bool
-	near, far atomic.Int64
+	readyAt          time.Time
+	hangs, foundFull bool
+	near, far        atomic.Int64
 }
 
-func (s *followed) lookupNear(ctx context.Context, set keys.Set, limit int) ([]tikv.Route, keys.Set, error) {
+func (s *followed) lookupNear(ctx context.Context, set keys.Set, limit int, slotsFull bool) ([]tikv.Route, keys.Set, error) {
+	s.foundFull = s.foundFull || slotsFull
 	routes, rest, err := s.Lookup(ctx, set, limit)
 	for i, route := range routes {
 		if route.Node > 1 {
@@ -65,6 +66,24 @@ func TestASnapshotReadsFollowersOnceTheyAreReadyAndLeadersUntilThen(t *testing.T
 	}
 }
 
+func TestOnlyASnapshotThatWaitsForSlotsAsksForOtherZones(t *testing.T) {
+	for _, pause := range []time.Duration{0, 200 * time.Millisecond} {
+		run(t, newFakeStore(1, 300), func(f *fixture) {
+			s := f.addFollowers(0)
+			if pause > 0 { // Its memory reaches to one page, so no slot is ever taken.
+				f.Gate, f.pause = newGate(2*minPageBytes), pause
+			}
+			f.read(snapshot(keys.Everything))
+			if s.foundFull != (pause == 0) || !f.Scanning() {
+				t.Errorf("with pauses of %s, the slots were full: %t, and it is scanning: %t", pause, s.foundFull, f.Scanning())
+			}
+			if time.Sleep(scanningFor); f.Scanning() {
+				t.Error("it still counts as scanning")
+			}
+		})
+	}
+}
+
 func TestASnapshotIsWholeThoughFollowersFail(t *testing.T) {
 	for seed := range uint64(10) {
 		store := newFakeStore(seed, 60)
@@ -78,7 +97,7 @@ func TestASnapshotIsWholeThoughFollowersFail(t *testing.T) {
 
 func TestARollingSnapshotAndHistoryAskNoFollower(t *testing.T) {
 	run(t, newFakeStore(1, 30), func(f *fixture) {
-		f.LookupNear = func(context.Context, keys.Set, int) ([]tikv.Route, keys.Set, error) { panic("it asked") }
+		f.LookupNear = func(context.Context, keys.Set, int, bool) ([]tikv.Route, keys.Set, error) { panic("it asked") }
 		rolling := snapshot(keys.Everything)
 		rolling.Source = &Snapshot{Rolling: true, TS: func() uint64 { return snapshotTS }}
 		f.read(rolling)

@@ -28,6 +28,9 @@ import (
 // pollInterval is how often a job looks at what raises no event: back-offs, silent nodes and its share of memory.
 const pollInterval = 100 * time.Millisecond
 
+// scanningFor outlasts a job's pauses. Other zones then take over its zone's slots, which for a shorter wait would not be worth the bytes.
+const scanningFor = 5 * time.Second
+
 // Store is the part of tikv.Store that jobs use.
 type Store interface {
 	Lookup(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, err error)
@@ -53,7 +56,8 @@ type Pool struct {
 	// Registered, if set, reports whether the feed has a live registration of a route's shard.
 	Registered func(tikv.Route) bool
 	// LookupNear, if set, is Store.Lookup with followers in the puller's zone in place of leaders in others.
-	LookupNear func(ctx context.Context, set keys.Set, limit int) (routes []tikv.Route, rest keys.Set, err error)
+	// slotsFull says that the job's pages wait for slots.
+	LookupNear func(ctx context.Context, set keys.Set, limit int, slotsFull bool) (routes []tikv.Route, rest keys.Set, err error)
 
 	// slotWaits counts the reads that have their memory, and wait for a slot.
 	jobs, slotWaits atomic.Int64
@@ -64,6 +68,8 @@ type Pool struct {
 	unbounded atomic.Int64
 	// lastMeanBytes is the latest meanBytes of any job, from which the next one starts.
 	lastMeanBytes atomic.Int64
+	// lastPage is when a snapshot last had one.
+	lastPage atomic.Pointer[time.Time]
 	// readsByNode has the allReads of each.
 	readsByNode sync.Map
 	sharing     sharedReads
@@ -72,6 +78,12 @@ type Pool struct {
 
 // Jobs returns how many are running.
 func (p *Pool) Jobs() int { return int(p.jobs.Load()) }
+
+// Scanning reports whether a snapshot has had a page within scanningFor.
+func (p *Pool) Scanning() bool {
+	last := p.lastPage.Load()
+	return last != nil && time.Since(*last) < scanningFor
+}
 
 // Request says what to read, and in whose turn.
 type Request struct {
@@ -126,7 +138,7 @@ func (p *Pool) NewJob(request Request) *Job {
 	if snapshot, ok := request.Source.(*Snapshot); ok {
 		j.scan = newScan(j, snapshot)
 	}
-	j.routes = router{pool: p, request: &j.request, status: &j.status, scan: j.scan, fresh: request.Ranges}
+	j.routes = router{pool: p, request: &j.request, status: &j.status, demand: &j.demand, scan: j.scan, fresh: request.Ranges}
 	j.outbox = outbox{pool: p, share: j.share, request: &j.request, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
 	j.status.mu.frontier = request.Ranges.Span().Start
 	j.status.mu.tasks, j.status.mu.reads = make(map[*task]string), make(map[*read]uint64)

@@ -99,6 +99,7 @@ type router struct {
 	pool    *Pool
 	request *Request
 	status  *status
+	demand  *demand
 	// scan is the job's, and may be nil.
 	scan *scan
 	// life ends with the job.
@@ -266,12 +267,7 @@ func (r *router) lookAhead(ctx context.Context) {
 	if room < window/4 || len(r.fresh) == 0 {
 		return
 	}
-	lookup := r.pool.Store.Lookup
-	// Followers have no feed, and are too far behind for a rolling snapshot's timestamps.
-	if r.scan != nil && !r.scan.source.Rolling && r.pool.LookupNear != nil {
-		lookup = r.pool.LookupNear
-	}
-	routes, rest, err := lookup(ctx, r.fresh, min(room, tikv.MaxLookup))
+	routes, rest, err := r.lookUpFresh(ctx, min(room, tikv.MaxLookup))
 	if err != nil {
 		r.status.setTrouble("the placement server")
 		return
@@ -282,6 +278,14 @@ func (r *router) lookAhead(ctx context.Context) {
 	}
 	r.setFresh(rest)
 	r.divide(batch, routes)
+}
+
+// lookUpFresh leaves out followers for history, which they do not serve, and for a rolling snapshot, whose timestamps they have not resolved.
+func (r *router) lookUpFresh(ctx context.Context, limit int) (routes []tikv.Route, rest keys.Set, err error) {
+	if r.scan == nil || r.scan.source.Rolling || r.pool.LookupNear == nil {
+		return r.pool.Store.Lookup(ctx, r.fresh, limit)
+	}
+	return r.pool.LookupNear(ctx, r.fresh, limit, r.demand.slotsFull)
 }
 
 func (r *router) routeRetries(ctx context.Context) {

@@ -121,7 +121,9 @@ type HeartbeatResponse struct {
 	// The IP addresses to which its changes have just had to wait for the network.
 	Congested []string `protobuf:"bytes,3,rep,name=congested,proto3" json:"congested,omitempty"`
 	// It has lately had no room for all of its established streams.
-	Saturated     bool `protobuf:"varint,4,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	Saturated bool `protobuf:"varint,4,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	// It has read a page of a snapshot in the last few seconds.
+	Scanning      bool `protobuf:"varint,10,opt,name=scanning,proto3" json:"scanning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *HeartbeatResponse) GetCongested() []string {
 func (x *HeartbeatResponse) GetSaturated() bool {
 	if x != nil {
 		return x.Saturated
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetScanning() bool {
+	if x != nil {
+		return x.Scanning
 	}
 	return false
 }
@@ -1135,12 +1144,14 @@ var File_fairfeed_peer_v1_peer_proto protoreflect.FileDescriptor
 const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x1bfairfeed/peer/v1/peer.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x12\n" +
-	"\x10HeartbeatRequest\"\x80\x01\n" +
+	"\x10HeartbeatRequest\"\x9c\x01\n" +
 	"\x11HeartbeatResponse\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1c\n" +
 	"\tcongested\x18\x03 \x03(\tR\tcongested\x12\x1c\n" +
-	"\tsaturated\x18\x04 \x01(\bR\tsaturated\"8\n" +
+	"\tsaturated\x18\x04 \x01(\bR\tsaturated\x12\x1a\n" +
+	"\bscanning\x18\n" +
+	" \x01(\bR\bscanning\"8\n" +
 	"\x0eGiveWayRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\x11\n" +
