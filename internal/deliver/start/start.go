@@ -131,6 +131,8 @@ type need struct {
 	ranges             keys.Set
 	progress           keys.Progress
 	heard, established bool
+	// isFirst says that it is one of a cluster's first subscriptions, and has yet to get anywhere. Making those may take minutes.
+	isFirst bool
 }
 
 func (n need) stale(now uint64) bool { return tso.Sub(now, n.progress.TS) > staleAfter }
@@ -158,7 +160,9 @@ func (s *Starter) plan(wanted keys.Set, heard []report) (starts keys.Timeline, a
 			timelines := []keys.Timeline{{{Range: span, TS: latest}}}
 			for _, n := range needs {
 				timeline := n.progress.Within(span).Only(n.ranges.Meeting(span))
-				timeline.Forget(floor)
+				if !n.isFirst || tso.Sub(now, n.progress.TS) > maxAge {
+					timeline.Forget(floor)
+				}
 				timelines = append(timelines, timeline)
 			}
 			return earliest(timelines).Only(set)
@@ -212,10 +216,10 @@ func (s *Starter) needs(wanted keys.Set, heard []report) (needs []need) {
 						progress.TS = min(progress.TS, acked.TS)
 					}
 				}
-				needs = append(needs, need{ranges: ranges.OfLeg(leg), progress: progress, heard: true, established: leg.Established})
+				needs = append(needs, need{ranges: ranges.OfLeg(leg), progress: progress, heard: true, established: leg.Established, isFirst: leg.Established && progress.TS == sub.StartTS})
 			}
 			established := s.Established(sub, position.Position{TS: acked.TS, Unscanned: acked.Owed})
-			needs = append(needs, need{ranges: unheard, progress: keys.Progress{TS: acked.TS}, established: established})
+			needs = append(needs, need{ranges: unheard, progress: keys.Progress{TS: acked.TS}, established: established, isFirst: established && acked.TS == sub.StartTS})
 		}
 	}
 	return needs

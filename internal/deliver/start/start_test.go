@@ -121,6 +121,19 @@ func TestOnlyTheKeysOfFreshReadersLeaveOutThoseBehind(t *testing.T) {
 	})
 }
 
+func TestAClustersFirstSubscriptionsShareTheCatchUpHoweverSlowlyTheyWereMade(t *testing.T) {
+	for seconds, want := range map[int]int{40: 40, 3600: 1} {
+		w := newWorld()
+		w.subscribe(left, seconds)
+		w.subs[0].StartTS = ago(seconds)
+		for range 5 {
+			w.subscribe(all, 1)
+		}
+		w.Follow(t.Context(), keys.Set{left})
+		w.wantStarts(t, keys.Step{Range: left, TS: ago(want)})
+	}
+}
+
 // Of two subscriptions that are created together, the one with the earlier start may reach the catalog last.
 func TestKeysStartEarlyEnoughForASubscriptionThatIsBeingCreated(t *testing.T) {
 	w := newWorld()
