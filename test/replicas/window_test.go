@@ -86,6 +86,35 @@ var windowCases = map[string]func(*replica){
 		}
 	},
 
+	"a backlog's next window fills during a commit, which may be acknowledged only if it succeeds": func(r *replica) {
+		t, fuse := r.plain(1, "t").with(typed("pad", fairfeedv1.Column_LONGBLOB)), r.newFuse(r.T)
+		large := func(ts uint64) batch {
+			var rows []change.Change
+			for id := range 50 {
+				rows = append(rows, t.put(id, int(ts), strings.Repeat("x", 100_000)))
+			}
+			return at(ts, rows...)
+		}
+		r.load([]table{t}, t.put(0, 0, ""))
+		r.via, r.part.Memory = fuse.address, budget.New(1<<30)
+		w := r.running()
+		sinktest.Must(r, r.goOn(w, large(20)))
+		for _, ts := range []uint64{21, 22} {
+			release := r.hold("SELECT 1 FROM @.t WHERE id = 7 FOR UPDATE")
+			sinktest.Must(r, r.goOn(w, large(ts)))
+			synced := w.(destination.Lazy).Unsynced()
+			if ts == 22 {
+				fuse.cut()
+			}
+			if release(); (synced(r.Context()) == nil) != (ts == 21) {
+				r.Fatalf("the commit at %d is taken for what it is not", ts)
+			}
+			r.expect("SELECT DISTINCT n FROM @.t", "21")
+		}
+		r.deliver()
+		r.expect("SELECT DISTINCT n FROM @.t", "22")
+	},
+
 	"a replay deletes a key that a row had only within the window": func(r *replica) {
 		t := r.plain(1, "t")
 		keyed := func(id int) change.Change {

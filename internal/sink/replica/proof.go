@@ -13,8 +13,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// Proof implements destination.Audited. It names one table for each kind of lack.
-func (w *writer) Proof() destination.Proof {
+// proof names one table for each kind of lack.
+func (w *writer) proof() destination.Proof {
 	a := &w.progress.Audit
 	var lacks []string
 	add := func(count int, text string) {
