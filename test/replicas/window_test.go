@@ -234,6 +234,35 @@ var windowCases = map[string]func(*replica){
 
 // These change the whole server.
 var sizeCases = map[string]func(*replica){
+	"a reload of many tables takes several commits, and has no watermark between any two": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("it has no limit on the tables of a transaction")
+		}
+		var tables []table
+		var before, after []change.Change
+		for id := range int64(150) {
+			t := r.plain(id+1, fmt.Sprint("t", id))
+			tables, before, after = append(tables, t), append(before, t.put(1, 1), t.put(2, 2)), append(after, t.put(2, 3))
+		}
+		r.load(tables, before...)
+		fuse, sum := r.newFuse(r.T), "SELECT sum(n) FROM (TABLE @.t0"
+		for _, t := range tables[1:] {
+			sum += " UNION ALL TABLE @." + t.Name
+		}
+		r.via = fuse.address
+		fuse.left.Store(3) // The first stores the session, the second some marks, and the third the rows.
+		sinktest.Fails(r, r.try(scan(20, tables, after...)), "")
+		r.expectNoWatermark()
+		r.deliver(at(21))
+		r.expect(sum+") AS every", "450")
+		r.expect(shownWatermark, "21")
+		fuse.left.Store(2)
+		sinktest.Fails(r, r.try(scan(22, tables, after...)), "")
+		r.batches = r.batches[:len(r.batches)-1] // The clear is withdrawn, so the rows that were marked are lost.
+		r.deliver(at(23))
+		r.expectEmptied()
+	},
+
 	"a commit that the server finds too large is divided": func(r *replica) {
 		if r.kind != mySQL {
 			r.Skip("it has no binary log")

@@ -93,7 +93,7 @@ func (f *frozen) begin(subscriptionID uint64, witness Conn) error {
 // readState reads the progress, and returns the tables' definitions. It fails unless they are the store's as of a watermark.
 func (f *frozen) readState(subscriptionID uint64) (definitions [][]string, err error) {
 	f.progress, err = readProgress(f.conn, subscriptionID)
-	if p := f.progress; err != nil || p.Watermark == 0 || p.Watermark < p.AheadTS || p.Intent != nil {
+	if p := f.progress; err != nil || p.Watermark == 0 || p.Watermark < p.AheadTS || p.Intent != nil || len(p.Stale) > 0 {
 		return nil, cmp.Or(err, destination.ErrNotWhole)
 	}
 	return readDefinitions(f.conn, subscriptionID)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 
@@ -133,7 +134,9 @@ type progress struct {
 	Stale map[string]bool `json:",omitempty"`
 	// Lacking has the physical ids whose rows are not all there, nor owed. Filled has the ids of tables that are known to have rows.
 	Lacking, Filled idSet `json:",omitempty"`
-	// Samples has some rows of those. Spent is all that each other part stores, in case it commits and the lead does not.
+	// Cleared has the physical ids of a clear that Position has yet to pass. Unless that comes again, they lack rows.
+	Cleared idSet `json:",omitempty"`
+	// Samples has some rows of those that are filled. Spent is all that each other part stores, in case it commits and the lead does not.
 	Samples samples            `json:",omitempty"`
 	Spent   map[int64][]string `json:",omitempty"`
 	// RewoundTS, unless 0, is where a seek has taken the tables back to, although Position is still the one from before it.
@@ -164,7 +167,7 @@ func (p progress) holdings() destination.Holdings {
 }
 
 func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
-	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}, Doubted: idSet{}, Samples: samples{}}
+	p := progress{Stale: map[string]bool{}, Lacking: idSet{}, Filled: idSet{}, Doubted: idSet{}, Cleared: idSet{}, Samples: samples{}}
 	p.Audit.Mending, p.Audit.Unequal = map[int64]destination.Differences{}, map[int64]destination.Differences{}
 	rows, err := Query(conn, fmt.Sprintf("SELECT format, resume_ts, progress, part FROM fairfeed.parts WHERE subscription_id = %d ORDER BY part", subscriptionID))
 	for _, r := range rows {
@@ -180,6 +183,8 @@ func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
 		}
 		p.spend(p.Spent)
 	}
+	maps.Copy(p.Lacking, p.Cleared)
+	clear(p.Cleared)
 	return p, err
 }
 
