@@ -140,7 +140,7 @@ var windowCases = map[string]func(*replica){
 				at(21, update(t.put(1, 5), t.put(1, 2)), update(t.put(2, 0), t.put(2, 3))),
 				at(22, update(t.put(2, 3), t.put(2, 1)), update(other.put(1, -5), other.put(1, -3))))
 			r.via, r.batches = fuse.address, append(r.batches, transfers)
-			for i, left := range []int64{commit, 3, 0} { // A new owner's third commit would be that of the first transfer.
+			for i, left := range []int64{commit, 2, 3, 0} { // The next owners get no further than the first transfer.
 				fuse.left.Store(left)
 				if err := r.try(); i == 0 {
 					crash = err != nil
@@ -151,6 +151,27 @@ var windowCases = map[string]func(*replica){
 				}
 			}
 			r.expectWhole("1:2 2:1")
+		}
+	},
+
+	"a part that commits a divided window's rows before the lead leaves no watermark beside them": func(r *replica) {
+		fuse := r.newFuse(r.T)
+		for crash, commit := true, int64(1); crash; commit++ {
+			r := r.newReplica(r.T)
+			first, t := r.plain(1, "first").unique(0, "n"), r.plain(2, "t").unique(0, "n")
+			r.params = "parts=2"
+			r.load([]table{first, t})
+			r.part.Pace.TooLarge(2)
+			r.via = fuse.address
+			fuse.left.Store(commit)
+			crash = r.try(joined(at(21, first.put(1, 1), t.put(1, 1)), at(22, t.put(2, 2)))) != nil
+			if fuse.left.Store(0); must(r.ask(r.db, "SELECT max(resume_ts) FROM fairfeed.parts WHERE subscription = '@'")) == "22" {
+				continue
+			}
+			r.batches = r.batches[:len(r.batches)-1] // The next owner's stream has an earlier checkpoint.
+			if r.deliver(at(20)); must(r.ask(r.db, shownWatermark)) != "0" {
+				r.expectWhole("")
+			}
 		}
 	},
 
@@ -258,9 +279,10 @@ var sizeCases = map[string]func(*replica){
 		r.expect(shownWatermark, "21")
 		fuse.left.Store(2)
 		sinktest.Fails(r, r.try(scan(22, tables, after...)), "")
-		r.batches = r.batches[:len(r.batches)-1] // The clear is withdrawn, so the rows that were marked are lost.
+		r.batches = r.batches[:len(r.batches)-1] // The clear is withdrawn.
 		r.deliver(at(23))
-		r.expectEmptied()
+		r.expect(sum+") AS every", "450")
+		r.expectNoWatermark()
 	},
 
 	"a commit that the server finds too large is divided": func(r *replica) {

@@ -184,7 +184,6 @@ func readProgress(conn Conn, subscriptionID uint64) (progress, error) {
 		p.spend(p.Spent)
 	}
 	maps.Copy(p.Lacking, p.Cleared)
-	clear(p.Cleared)
 	return p, err
 }
 
@@ -252,6 +251,7 @@ func (w *writer) claim() error {
 	if err != nil {
 		return err
 	}
+	w.dropEarlyMarks()
 	return w.loadMarks()
 }
 
