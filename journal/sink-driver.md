@@ -69,5 +69,4 @@ A fault is planted for each chapter, and the suite must find it. The first one f
 
 ## Left open
 
-- `verify` cannot read a keyed destination. It needs a copy that stands still at a watermark, and these rows run ahead. A comparison would have to leave out the keys of later versions on both sides.
 - A DDL that TiDB does not announce can have [rows go ahead of it](reading-ahead.md). If it also renamed their table, they would outlast the sweep of the former name. That was reasoned, and not seen.

@@ -15,7 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/puller"
 )
 
-const sinkHelp = "`URI` to which the cluster delivers: kafka://HOSTS/TOPIC, mysql://USER@HOST/, postgres://USER@HOST/DB (with ?table=NAME for keys), redis://HOST?del=PATTERN, https://HOST/PATH, s3://BUCKET/PREFIX or file:NAME (with ?format=iceberg for a lake)"
+const sinkHelp = "`URI` to which the cluster delivers: kafka://HOSTS/TOPIC, mysql://USER@HOST/, postgres://USER@HOST/DB (with ?table=NAME for keys), opensearch://HOST/{table}, redis://HOST?del=PATTERN, https://HOST/PATH, s3://BUCKET/PREFIX or file:NAME (with ?format=iceberg for a lake)"
 
 // sinkOptions are the flags of serve that concern sinks.
 type sinkOptions struct {

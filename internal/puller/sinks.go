@@ -268,7 +268,7 @@ func (c sinkCatalog) Subject(ctx context.Context, name string) (sink.Sink, verif
 	if err != nil {
 		return sink.Sink{}, verify.Subject{}, err
 	}
-	subject := verify.Subject{HoldHistory: c.HoldHistory, Reader: &pullerv1.Reader{
+	subject := verify.Subject{HoldHistory: c.HoldHistory, Now: c.Now, Reader: &pullerv1.Reader{
 		Name: sub.Name, SubscriptionId: sub.ID, Generation: sub.Generation, Edition: sub.Edition, Division: sub.Division, Epoch: sub.Epoch,
 	}}
 	for _, part := range sub.Parts {

@@ -122,7 +122,7 @@ func (h *Host) compare(ctx context.Context, request *peerv1.CompareCopyRequest, 
 	verifiable, ok := target.Destination.(destination.Verifiable)
 	switch {
 	case !ok:
-		return nil, errors.New("only a subscription whose sink is MySQL, PostgreSQL or files can be verified")
+		return nil, errors.New("only a subscription whose sink is OpenSearch, Redis, Iceberg, MySQL, PostgreSQL or files can be verified")
 	case target.rules.skips.Any():
 		return nil, errors.New("the copy is an archive, which has rows that the store has not, so it cannot be compared; a seek with a snapshot sends every row again, and deletes none")
 	case subject.Reader.Epoch != request.Epoch:

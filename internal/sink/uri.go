@@ -17,6 +17,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/iceberg"
 	"github.com/fairfeed/fairfeed/internal/sink/kafka"
 	"github.com/fairfeed/fairfeed/internal/sink/mysql"
+	"github.com/fairfeed/fairfeed/internal/sink/opensearch"
 	"github.com/fairfeed/fairfeed/internal/sink/postgres"
 	"github.com/fairfeed/fairfeed/internal/sink/redis"
 	"github.com/fairfeed/fairfeed/internal/sink/webhook"
@@ -33,7 +34,7 @@ var Kinds = map[string]func(*url.URL, *destination.Params) (destination.Destinat
 	"http":  webhook.Parse, "https": webhook.Parse, "webhook-http": webhook.Parse, "webhook-https": webhook.Parse,
 	"file": parseFiles, "s3": parseFiles,
 	"postgres": postgres.Parse, "postgresql": postgres.Parse, "mysql": mysql.Parse,
-	"redis": redis.Parse, "rediss": redis.Parse,
+	"redis": redis.Parse, "rediss": redis.Parse, "opensearch": opensearch.Parse,
 }
 
 func parseFiles(uri *url.URL, params *destination.Params) (destination.Destination, error) {
@@ -140,7 +141,7 @@ func parseSafe(text string) (*url.URL, error) {
 	case err != nil || !utf8.ValidString(text) || !utf8.ValidString(uri.Host) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
 		return nil, errors.New("it is not SCHEME://HOST:PORT/PATH?NAME=VALUE")
 	case Kinds[uri.Scheme] == nil:
-		return nil, errors.New("it must begin with kafka://, mysql://, postgres://, redis://, https://, http://, file: or s3://")
+		return nil, errors.New("it must begin with kafka://, mysql://, postgres://, redis://, opensearch://, https://, http://, file: or s3://")
 	case uri.User != nil && !namesOnlyAUser(uri):
 		return nil, errors.New("it holds a user name or password, which would be stored and shown; give a parameter the value secret:NAME instead")
 	case uri.Fragment != "":
@@ -152,7 +153,7 @@ func parseSafe(text string) (*url.URL, error) {
 // namesOnlyAUser reports whether uri is a database's and has no password. Its user's name, unlike an HTTP URL's, is never a secret.
 func namesOnlyAUser(uri *url.URL) bool {
 	_, hasPassword := uri.User.Password()
-	return (strings.HasPrefix(uri.Scheme, "postgres") || strings.HasPrefix(uri.Scheme, "redis") || uri.Scheme == "mysql") && !hasPassword
+	return (strings.HasPrefix(uri.Scheme, "postgres") || strings.HasPrefix(uri.Scheme, "redis") || uri.Scheme == "mysql" || uri.Scheme == "opensearch") && !hasPassword
 }
 
 // parseURL also takes a list of hosts, which url.Parse refuses unless it looks like one host.

@@ -73,7 +73,7 @@ func (f *front) leftNothing() bool {
 	return err != nil && len(must(os.ReadDir(f.dir))) == 0
 }
 
-func await(t *testing.T, what string, holds func() bool) {
+func await(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); !holds(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -32,6 +32,7 @@ var targets = map[string]func(*testing.T) func(*trial) sinkTarget{
 	"files":    sharingNothing(folder),
 	"iceberg":  lakeInFolder,
 	"catalog":  lakeInBucket,
+	"search":   searchIndexes,
 	"kafka":    kafkaTopics,
 	"mysql":    replicasIn(mySQL),
 	"postgres": replicasIn(postgreSQL),

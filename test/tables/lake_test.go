@@ -28,7 +28,7 @@ type spark struct {
 }
 
 func startSpark(t *testing.T) *spark {
-	args := []string{"--master", "local[2]"}
+	args := []string{"--master", "local[2]", "--driver-memory", "3g"}
 	for _, setting := range []string{
 		"ui.enabled=false", "sql.shuffle.partitions=1", "sql.session.timeZone=UTC", "sql.codegen.wholeStage=false",
 		"sql.extensions=org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions", "driver.extraJavaOptions=-XX:TieredStopAtLevel=1",

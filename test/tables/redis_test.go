@@ -3,6 +3,7 @@ package tables
 import (
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
 // The conformance suite has the rest.
@@ -23,7 +25,8 @@ func TestRedis(t *testing.T) {
 	defer each.Wait()
 	for name, play := range map[string]func(redisCase){
 		"invalidates": redisCase.invalidate, "outage": redisCase.outlastAnOutage, "owners": redisCase.keepOneOwner,
-		"settings": redisCase.refuseSettings, "withholds": redisCase.withholdAtOnce,
+		"settings": redisCase.refuseSettings, "withholds": redisCase.withholdAtOnce, "verified": redisCase.verifyAndRepair,
+		"encrypted": func(c redisCase) { c.speakTLS(secrets) },
 	} {
 		each.run(name, func(t *testing.T) {
 			c := redisCase{refillCase{topics{front: f}, f.createDatabase(t, name)}, startRedis(t)}
@@ -129,4 +132,32 @@ func (c redisCase) withholdAtOnce() {
 	if own := c.redis.keys("fairfeed:versions:*"); len(own) != 1 {
 		c.t.Errorf("it keeps %q", own)
 	}
+}
+
+func (c redisCase) verifyAndRepair() {
+	c.run("DROP TABLE a, b; " + rowsToVerify)
+	c.ask("create", "--table 'verified.*'"+c.sink("set=k:{table}:{key}"))
+	c.verifyWhileWriting(func() {
+		c.redis.do("SET", "k:a:1", "{}")
+		c.redis.do("DEL", "k:a:2")
+	})
+	c.ask("update", c.sink("del=k:{table}:{key}"))
+	c.expect(c.t, "! fairfeed subscription verify verified "+patiently, "keeps no rows")
+}
+
+// The server demands a client's certificate.
+func (c redisCase) speakTLS(secrets string) {
+	testtool.Find(c.t, "openssl")
+	address := proc.NewAddress()
+	host, port, _ := net.SplitHostPort(address)
+	c.expect(c.t, fmt.Sprintf(`cd %q; for name in own other; do
+		openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=$name -addext subjectAltName=IP:%s -keyout $name.key -out $name.pem; done`, secrets, host))
+	own := filepath.Join(secrets, "own")
+	c.redis = startRedis(c.t, "--tls-port", port, "--tls-cert-file", own+".pem", "--tls-key-file", own+".key", "--tls-ca-cert-file", own+".pem")
+	c.landed()
+	create := "fairfeed subscription create encrypted --timeout 2m --table encrypted.b --sink 'rediss://" + address + "?set=k:{key}&"
+	c.expect(c.t, "! "+create+"ca=secret:other.pem&cert=secret:own.pem&key=secret:own.key'", "unknown authority")
+	c.expect(c.t, "! "+create+"ca=secret:own.pem'", "the Redis at")
+	c.expect(c.t, create+"ca=secret:own.pem&cert=secret:own.pem&key=secret:own.key'")
+	c.holds("k:", "1")
 }

@@ -38,7 +38,7 @@ var (
 		"http":  webhook, "https": webhook, "webhook-http": webhook, "webhook-https": webhook,
 		"file": folder, "s3": folder,
 		"postgres": database, "postgresql": database, "mysql": database,
-		"redis": keyed, "rediss": keyed,
+		"redis": keyed, "rediss": keyed, "opensearch": keyed,
 	}
 )
 

@@ -35,7 +35,8 @@ type Table struct {
 	decoder atomic.Pointer[row.Decoder]
 }
 
-func describe(definition *fairfeedv1.Table) *Table {
+// Describe does no more than every table needs.
+func Describe(definition *fairfeedv1.Table) *Table {
 	key := schema.KeyColumns(definition)
 	return &Table{
 		Table: definition, Address: schema.Address(definition), KeyColumns: key,

@@ -80,7 +80,7 @@ func (t *Tables[T, E]) Take(s destination.Schema) (Step, error) {
 		if change.After == nil {
 			continue
 		}
-		table, err := t.Extend(describe(change.After))
+		table, err := t.Extend(Describe(change.After))
 		if err != nil {
 			return step, err
 		}

@@ -37,6 +37,13 @@ type Copy interface {
 	Close()
 }
 
+// Running is a Copy of tables, with one part, that cannot stand still: its rows go on changing, ahead of its checkpoint.
+// Scan is called once, with no tableOf, and need give only keys and digests.
+type Running interface {
+	Copy
+	RunsAhead()
+}
+
 // Entry sums up a row. Its bytes last until the next one is made.
 type Entry struct {
 	Table *fairfeedv1.Table

@@ -2,9 +2,7 @@ package iceberg
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"slices"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -17,7 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-// windowBytes of one table's changes are sorted in memory together.
+// windowBytes of one table's changes are sorted together.
 const windowBytes = 16 << 20
 
 // window is some of a table's changes. It becomes a file of each key's last row, and one of the keys whose earlier rows go.
@@ -30,68 +28,29 @@ type window struct {
 	highestKey []byte
 }
 
-func (w window) write(ctx context.Context, pile *sorter.Pile) ([]*file, error) {
-	sorted, err := sortByKey(pile)
-	if err != nil {
-		return nil, err
-	}
+func (w window) write(ctx context.Context, changes *sorter.ByKey) ([]*file, error) {
 	decoder, err := row.NewDecoder(w.definition)
 	if err != nil {
 		return nil, destination.Permanentf("%w", err)
 	}
 	rows, deletes := w.newCutter(ctx, w.columns, contentData, w.sequence), w.newCutter(ctx, []files.Column{keyColumn}, contentKeys, w.sequence)
 	converter := newRowConverter(w.definition)
-	var c change.Change
 	var buffer row.Buffer
-	for i := 0; i < len(sorted.changes) && err == nil; i++ {
-		if i+1 < len(sorted.changes) && bytes.Equal(sorted.key(sorted.changes[i]), sorted.key(sorted.changes[i+1])) {
-			continue
-		}
-		if change.Next(sorted.encoded[sorted.changes[i].start:], &c); bytes.Compare(c.Key, w.highestKey) <= 0 {
+	err = deletes.end(rows.end(changes.Read(func(c *change.Change, isLast bool) (err error) {
+		if isLast && bytes.Compare(c.Key, w.highestKey) <= 0 {
 			err = deletes.write(parquet.ByteArrayValue(c.Key))
 		}
-		if err != nil || c.Op == fairfeedv1.Change_DELETE {
-			continue
+		if err != nil || !isLast || c.Op == fairfeedv1.Change_DELETE {
+			return err
 		}
 		buffer.Reset()
-		if values, misfit := decoder.Decode(&buffer, c.Key, c.Value); misfit != nil {
-			err = destination.Permanentf("%w", misfit)
-		} else {
-			err = rows.write(converter.convert(c.Key, values)...)
+		values, err := decoder.Decode(&buffer, c.Key, c.Value)
+		if err != nil {
+			return destination.Permanentf("%w", err)
 		}
-	}
-	err = deletes.end(rows.end(err))
+		return rows.write(converter.convert(c.Key, values)...)
+	})))
 	return append(rows.written, deletes.written...), err
-}
-
-// sortedChanges has offsets, which the collector need not follow.
-type sortedChanges struct {
-	encoded []byte
-	changes []offsets
-}
-
-type offsets struct{ start, key, keyEnd uint32 }
-
-func (s *sortedChanges) key(c offsets) []byte { return s.encoded[c.key:c.keyEnd] }
-
-// sortByKey keeps each key's changes in their order. It releases the pile.
-func sortByKey(pile *sorter.Pile) (*sortedChanges, error) {
-	s := &sortedChanges{encoded: make([]byte, 0, pile.Bytes)}
-	err := pile.Read(func(encoded []byte) error {
-		s.encoded = append(s.encoded, encoded...)
-		return nil
-	})
-	pile.Release()
-	var c change.Change
-	for start := 0; start < len(s.encoded); {
-		size := change.Next(s.encoded[start:], &c)
-		key := start + bytes.Index(s.encoded[start:], c.Key)
-		s.changes, start = append(s.changes, offsets{uint32(start), uint32(key), uint32(key + len(c.Key))}), start+size
-	}
-	slices.SortFunc(s.changes, func(a, b offsets) int {
-		return cmp.Or(bytes.Compare(s.key(a), s.key(b)), cmp.Compare(a.start, b.start))
-	})
-	return s, err
 }
 
 // rowConverter makes the rows of a data file.

@@ -251,8 +251,7 @@ func (w *writer) endWindow(t *table) {
 	if pile == nil {
 		return
 	}
-	size := int64(pile.Bytes)
-	weight := min(max(size, allWindowsBytes/concurrentTables), windowBytes)
+	weight := min(max(int64(pile.Bytes), allWindowsBytes/concurrentTables), windowBytes)
 	if w.windowRoom.Acquire(w.ctx, weight) != nil {
 		pile.Release()
 		return
@@ -261,10 +260,9 @@ func (w *writer) endWindow(t *table) {
 	next := window{w.folderOf(t), t.definition, t.columns, w.state.Sequence, t.highestBefore}
 	w.windows.Go(func() {
 		defer w.windowRoom.Release(weight)
-		w.part.Memory.Add(size)
-		defer w.part.Memory.Add(-size)
+		defer pile.Release()
 		if err := contain.Run(func() error {
-			written, err := next.write(w.ctx, pile)
+			written, err := next.write(w.ctx, pile.ByKey(w.part.Disk))
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			t.added = append(t.added, written...)

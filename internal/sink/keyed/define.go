@@ -33,6 +33,9 @@ func (w *Writer) newTable(described *addressed.Table) (*table, error) {
 func (w *Writer) Define(s destination.Schema) error {
 	if s.Listed != nil {
 		w.places = map[string]*table{}
+		if beginner, ok := w.store.(Beginner); ok {
+			beginner.Begin(w.version(s.TS))
+		}
 	}
 	for _, c := range s.Changes {
 		if c.Before != nil {

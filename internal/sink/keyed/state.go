@@ -16,7 +16,6 @@ import (
 const (
 	format = 1
 
-	progressEntry = "progress"
 	// A physical id follows tablePrefix, and a place sweepsPrefix.
 	tablePrefix, sweepsPrefix = "table/", "sweeps/"
 
@@ -95,7 +94,7 @@ func (s *state) read(name string, value []byte) error {
 		s.entries[id] = entry
 		return err
 	}
-	if name == progressEntry {
+	if name == ProgressEntry {
 		return json.Unmarshal(value, &s.progress)
 	}
 	return nil
@@ -121,7 +120,7 @@ func (w *Writer) save() error {
 	}
 	clear(w.unsavedPlaces)
 	clear(w.unsavedIDs)
-	for some := range slices.Chunk(append(entries, entryOf(progressEntry, w.progress, true)), entriesPerSave) {
+	for some := range slices.Chunk(append(entries, entryOf(ProgressEntry, w.progress, true)), entriesPerSave) {
 		if err := w.store.Save(w.ctx, some); err != nil {
 			return err
 		}

@@ -15,6 +15,8 @@ package keyed
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -65,8 +67,23 @@ type Store interface {
 	Close()
 }
 
-// OwnerEntry names the entry that Claim sets.
-const OwnerEntry = "owner"
+// Reader is a Store that keeps rows.
+type Reader interface {
+	// Read visits a place's rows at least as of the state that was loaded, some perhaps twice. It need give no versions.
+	Read(ctx context.Context, place string, visit func(*Op)) error
+}
+
+// Beginner is a Store that must know where each epoch's stream begins. No op has a lower version.
+type Beginner interface {
+	Begin(start destination.Version)
+}
+
+const (
+	// OwnerEntry names the entry that Claim sets.
+	OwnerEntry = "owner"
+	// ProgressEntry is the one that Load leaves out if the store knows that it has lost rows. It is then filled again.
+	ProgressEntry = "progress"
+)
 
 // Entry is a piece of the driver's state. Its name is text. A nil Value removes it.
 type Entry struct {
@@ -77,6 +94,7 @@ type Entry struct {
 // Op writes a row, or with a nil Row deletes it. Its bytes last until Apply returns.
 type Op struct {
 	Place    string
+	Layout   Layout
 	Key, Row []byte
 	// StoreKey and Version are kept with the row, for sweeps.
 	StoreKey []byte
@@ -93,6 +111,19 @@ func (op *Op) Supersedes(stored destination.Version, isRow bool) bool {
 type Refusal struct {
 	Op     int
 	Reason error
+}
+
+// TooLarge refuses a row for the parameter max-value-bytes.
+func TooLarge(index int, op *Op, maxBytes int) Refusal {
+	return Refusal{index, fmt.Errorf("it takes %d bytes, over the URI's max-value-bytes of %d", len(op.Row), maxBytes)}
+}
+
+// VersionBytes is how many AppendVersion writes.
+const VersionBytes = 16
+
+// AppendVersion writes bytes that sort as the versions do. Stores keep them.
+func AppendVersion(dst []byte, v destination.Version) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, v.Epoch), v.CommitTS)
 }
 
 // Sweep voids some of a place's rows. A store removes those, and does not let a former owner's late op bring one back.

@@ -2,6 +2,7 @@ package keyed
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"time"
@@ -67,7 +68,7 @@ func (w *worker) add(c *change.Change) error {
 	if err != nil {
 		return err
 	}
-	op := Op{Place: t.place, StoreKey: c.Key, Version: w.version(c.CommitTS)}
+	op := Op{Place: t.place, Layout: t.Layout, StoreKey: c.Key, Version: w.version(c.CommitTS)}
 	former := w.keyOf(t, c, previous)
 	if op.Key = w.keyOf(t, c, values); op.Key != nil {
 		put := op
@@ -114,7 +115,7 @@ func (w *worker) apply() error {
 	}
 	began := time.Now()
 	refusals, err := w.store.Apply(w.ctx, w.ops)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
 		w.part.Pace.TimedOut(len(w.encoded))
 	}
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	redigo "github.com/gomodule/redigo/redis"
+
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/keyed"
 )
@@ -15,22 +17,16 @@ import (
 // version and its key in the store. That hash names its state in the field of no name. Another has the versions of recent deletes.
 type rowStore struct{ *store }
 
-const versionBytes = 16
-
 func versionsKey(place string) string { return ownPrefix + "versions:" + place }
 
 func (s rowStore) deletesKey() string { return ownPrefix + "deletes:" + s.text }
 
-func appendVersion(dst []byte, v destination.Version) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, v.Epoch), v.CommitTS)
-}
-
 // readVersion takes a field that somebody has cut short for the lowest version.
 func readVersion(stored []byte) (_ destination.Version, storeKey []byte) {
-	if len(stored) < versionBytes {
+	if len(stored) < keyed.VersionBytes {
 		return destination.Version{}, nil
 	}
-	return destination.Version{Epoch: binary.BigEndian.Uint64(stored), CommitTS: binary.BigEndian.Uint64(stored[8:])}, stored[versionBytes:]
+	return destination.Version{Epoch: binary.BigEndian.Uint64(stored), CommitTS: binary.BigEndian.Uint64(stored[8:])}, stored[keyed.VersionBytes:]
 }
 
 const takenError = "TAKEN"
@@ -70,14 +66,14 @@ func (s rowStore) Apply(ctx context.Context, ops []keyed.Op) (refusals []keyed.R
 	var fields []byte
 	for i, op := range ops {
 		if len(op.Row) > s.maxValueBytes {
-			refusals = append(refusals, keyed.Refusal{Op: i, Reason: fmt.Errorf("it takes %d bytes, over the URI's max-value-bytes of %d", len(op.Row), s.maxValueBytes)})
+			refusals = append(refusals, keyed.TooLarge(i, &op, s.maxValueBytes))
 			continue
 		}
 		if op.Place != place {
 			place, versions = op.Place, versionsKey(op.Place)
 		}
 		start := len(fields)
-		fields = append(appendVersion(fields, op.Version), op.StoreKey...)
+		fields = append(keyed.AppendVersion(fields, op.Version), op.StoreKey...)
 		args = append(args, versions, op.Key, fields[start:], op.Row)
 	}
 	return refusals, explainTaken(s.run(ctx, applyScript, args...))
@@ -134,4 +130,21 @@ func (s rowStore) Publish(ctx context.Context, watermark uint64, settled destina
 		return err
 	}
 	return s.drop(ctx, s.deletesKey(), false, func(_ []byte, version destination.Version) bool { return version.Below(settled) })
+}
+
+// Read implements keyed.Reader.
+func (s rowStore) Read(ctx context.Context, place string, visit func(*keyed.Op)) error {
+	return s.scan(ctx, "HSCAN", []any{versionsKey(place)}, nil, func(page [][]byte) error {
+		var names []any
+		for i := 0; i < len(page); i += 2 {
+			names = append(names, page[i])
+		}
+		rows, err := redigo.ByteSlices(s.do(ctx, "MGET", names...))
+		for i, row := range rows {
+			if _, storeKey := readVersion(page[2*i+1]); row != nil && len(page[2*i]) > 0 {
+				visit(&keyed.Op{Place: place, Key: page[2*i], Row: row, StoreKey: storeKey})
+			}
+		}
+		return err
+	})
 }

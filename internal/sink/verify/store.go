@@ -63,27 +63,37 @@ func (s *storeScan) run(visit func(*destination.Entry)) error {
 	return nil
 }
 
+// peek reads a part from a position. Batches have each row once, also if the stream must reconnect.
+func (c *comparison) peek(ctx context.Context, part int, from position.Position) (_ *client.Batches, closeAll func(), _ error) {
+	reader := proto.CloneOf(c.Reader)
+	reader.Part, reader.Exact = uint32(part), len(from.Unscanned) > 0 // An exact stream may leave changes out.
+	start, err := position.Encode(reader, from)
+	if err != nil {
+		return nil, nil, err
+	}
+	stream, err := c.API.Subscribe(ctx, reader.Name, client.Options{Part: reader.Part, Peek: true, Position: start, MemoryBytes: streamBytes, Disk: c.Disk})
+	if err != nil {
+		return nil, nil, err
+	}
+	batches := stream.Batches(client.BatchOptions{MemoryBytes: streamBytes, Disk: c.Disk})
+	return batches, func() {
+		batches.Close()
+		stream.Close()
+	}, nil
+}
+
 func (s *storeScan) readPart(part int, listed func(), visit func(*destination.Entry)) error {
-	reader := proto.CloneOf(s.Reader)
-	reader.Part, reader.Exact = uint32(part), true
-	start, err := position.Encode(reader, position.Position{TS: s.watermarks[part], Unscanned: s.keys})
+	batches, closeAll, err := s.peek(s.ctx, part, position.Position{TS: s.watermarks[part], Unscanned: s.keys})
 	if err != nil {
 		return err
 	}
-	stream, err := s.API.Subscribe(s.ctx, reader.Name, client.Options{Part: reader.Part, Peek: true, Position: start, MemoryBytes: streamBytes, Disk: s.Disk})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	// Batches have each row once, also if the stream must reconnect.
-	batches := stream.Batches(client.BatchOptions{MemoryBytes: streamBytes, Disk: s.Disk})
-	defer batches.Close()
+	defer closeAll()
 	for first := true; ; first = false {
 		batch, err := batches.Next(s.ctx)
 		if err != nil {
 			return err
 		}
-		if batch.Epoch != reader.Epoch {
+		if batch.Epoch != s.Reader.Epoch {
 			return ErrChanged
 		}
 		if first && batch.Tables != nil {

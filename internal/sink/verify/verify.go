@@ -21,6 +21,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/tally"
 )
 
 // ErrChanged ends a comparison whose two sides may no longer be of the same keys.
@@ -35,6 +36,8 @@ type Subject struct {
 	Territories []keys.Share
 	// HoldHistory blocks until ctx ends.
 	HoldHistory func(ctx context.Context, ts uint64)
+	// Now is above every commit so far.
+	Now func(context.Context) (uint64, error)
 	// Acknowledged is by part.
 	Acknowledged func(context.Context) ([]Acknowledgement, error)
 }
@@ -121,8 +124,18 @@ func (c *comparison) run(ctx context.Context, conclude func(*fairfeedv1.Verifica
 		return err
 	}
 	defer c.copy.Close()
-	c.Progress.watermark.Store(slices.Min(c.watermarks))
-	holding.Go(func() { c.HoldHistory(ctx, slices.Min(c.watermarks)) })
+	oldest := slices.Min(c.watermarks)
+	c.Progress.watermark.Store(oldest)
+	holding.Go(func() { c.HoldHistory(ctx, oldest) })
+	if _, runsAhead := c.copy.(destination.Running); runsAhead {
+		s := settled{c.copy, tally.New[settledRow](ctx, tally.All, settledBytes, c.Disk)}
+		defer s.rows.Close()
+		if err := c.settle(ctx, s); err != nil {
+			return err
+		}
+		c.copy = s
+		c.Progress.watermark.Store(c.watermarks[0])
+	}
 
 	c.Progress.Begin("comparing")
 	totals := newSums()

@@ -1,0 +1,183 @@
+package opensearch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/keyed"
+)
+
+const (
+	// stateIndex has a document for each pattern.
+	stateIndex = "fairfeed"
+	// A watermark is shown only after a refresh, so it moves as seldom as the server refreshes by default.
+	publishInterval = time.Second
+)
+
+const loadTries = 8
+
+var loading = wait.Backoff{First: 50 * time.Millisecond, Max: time.Second}
+
+type object = map[string]any
+
+// document is the state. It is a stored format, which docs/internals/sinks.md describes.
+type document struct {
+	Subscription string `json:"subscription"`
+	Watermark    uint64 `json:"watermark,string,omitempty"`
+	// Indexes has the identity of each that was written to, by its place.
+	Indexes map[string]string `json:"indexes"`
+	Entries map[string]string `json:"entries"`
+}
+
+// revision is a document's. It is zero if there is none.
+type revision struct {
+	Number int64 `json:"_seq_no"`
+	Term   int64 `json:"_primary_term"`
+}
+
+// store is a keyed.Store. If the state is restored its revision changes, and if an index is deleted its alias goes, so the next call fails.
+type store struct {
+	*server
+	*destination.JSONClient
+	subscription string
+	// start is that of the stream, and publishedAt when the watermark last moved.
+	start       destination.Version
+	publishedAt time.Time
+
+	mu       sync.Mutex
+	state    document
+	revision revision
+	opened   map[string]*index
+	// unrefreshed has the places with writes that searches may not see yet.
+	unrefreshed map[string]bool
+}
+
+func isMissing(err error) bool {
+	answer, _ := errors.AsType[destination.StatusError](err)
+	return answer.Code == http.StatusNotFound && (strings.Contains(answer.Body, "index_not_found_exception") || strings.Contains(answer.Body, `"found":false`))
+}
+
+func (s *store) statePath() string { return stateIndex + "/_doc/" + url.PathEscape(s.pattern) }
+
+// Load leaves out the progress if an index has been deleted or replaced, so that the driver fills the indexes again.
+func (s *store) Load(ctx context.Context) (map[string][]byte, error) {
+	var stored struct {
+		revision
+		Source document `json:"_source"`
+	}
+	stored.Source = document{Indexes: map[string]string{}, Entries: map[string]string{}}
+	// Another sink may be creating the index just now. A write would wait for its shard, but a read does not.
+	for tries := 1; ; tries++ {
+		err := s.Call(ctx, http.MethodGet, s.statePath()+"?preference=_primary", nil, &stored)
+		if err == nil || isMissing(err) {
+			break
+		}
+		if answer, _ := errors.AsType[destination.StatusError](err); answer.Code != http.StatusServiceUnavailable || tries == loadTries || !loading.Sleep(ctx, tries) {
+			return nil, err
+		}
+	}
+	s.state, s.revision, s.unrefreshed = stored.Source, stored.revision, map[string]bool{}
+	for place, identity := range s.state.Indexes {
+		switch _, found, err := s.describe(ctx, place); {
+		case err != nil && !isMissing(err):
+			return nil, err
+		case found.identity() == identity:
+			s.unrefreshed[place] = true
+		default:
+			s.state.Watermark = 0
+			delete(s.state.Indexes, place)
+			delete(s.state.Entries, keyed.ProgressEntry)
+		}
+	}
+	entries := map[string][]byte{}
+	for name, value := range s.state.Entries {
+		entries[name] = []byte(value)
+	}
+	return entries, nil
+}
+
+// storeLocked fails unless the state is as this store last saw it.
+func (s *store) storeLocked(ctx context.Context) error {
+	condition := fmt.Sprintf("?if_seq_no=%d&if_primary_term=%d", s.revision.Number, s.revision.Term)
+	if s.revision == (revision{}) {
+		condition = "?op_type=create"
+		if err := s.create(ctx, stateIndex, object{"settings": object{"auto_expand_replicas": "0-2"}, "mappings": object{"enabled": false}}); err != nil {
+			return err
+		}
+	}
+	return s.Call(ctx, http.MethodPut, s.statePath()+condition, &s.state, &s.revision)
+}
+
+// create leaves an index that exists.
+func (s *store) create(ctx context.Context, index string, body object) error {
+	err := s.Call(ctx, http.MethodPut, url.PathEscape(index), body, nil)
+	if answer, _ := errors.AsType[destination.StatusError](err); strings.Contains(answer.Body, "resource_already_exists_exception") {
+		return nil
+	}
+	return err
+}
+
+func (s *store) Claim(ctx context.Context, was, next []byte) error {
+	if !bytes.Equal(was, []byte(s.state.Entries[keyed.OwnerEntry])) {
+		return errors.New("another owner has claimed the sink's state")
+	}
+	s.state.Subscription = s.subscription
+	return s.Save(ctx, []keyed.Entry{{Name: keyed.OwnerEntry, Value: next}})
+}
+
+func (s *store) Save(ctx context.Context, entries []keyed.Entry) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, entry := range entries {
+		if s.state.Entries[entry.Name] = string(entry.Value); entry.Value == nil {
+			delete(s.state.Entries, entry.Name)
+		}
+	}
+	return s.storeLocked(ctx)
+}
+
+func (s *store) Publish(ctx context.Context, watermark uint64, _ destination.Version) error {
+	if watermark == s.state.Watermark || watermark != 0 && time.Since(s.publishedAt) < publishInterval {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if watermark != 0 {
+		if err := s.refresh(ctx, slices.Collect(maps.Keys(s.unrefreshed))...); err != nil {
+			return err
+		}
+		clear(s.unrefreshed)
+	}
+	s.state.Watermark, s.publishedAt = watermark, time.Now()
+	return s.storeLocked(ctx)
+}
+
+// shards is how a request has fared with them.
+type shards struct{ Failed int }
+
+// refresh lets searches see all that was written.
+func (s *store) refresh(ctx context.Context, places ...string) error {
+	for some := range slices.Chunk(places, 10) { // A request's line may have 4 KiB.
+		var answer struct {
+			Shards shards `json:"_shards"`
+		}
+		if err := s.Call(ctx, http.MethodPost, url.PathEscape(strings.Join(some, ","))+"/_refresh", nil, &answer); err != nil {
+			return err
+		}
+		if answer.Shards.Failed > 0 {
+			return fmt.Errorf("%d shards of %s could not be refreshed", answer.Shards.Failed, some)
+		}
+	}
+	return nil
+}
