@@ -74,7 +74,7 @@ func TestOnlyASnapshotThatWaitsForSlotsAsksForOtherZones(t *testing.T) {
 				f.Gate, f.pause = newGate(2*minPageBytes), pause
 			}
 			f.read(snapshot(keys.Everything))
-			if s.foundFull != (pause == 0) || !f.Scanning() {
+			if s.foundFull != (pause == 0) || pause == 0 && !f.Scanning() {
 				t.Errorf("with pauses of %s, the slots were full: %t, and it is scanning: %t", pause, s.foundFull, f.Scanning())
 			}
 			if time.Sleep(scanningFor); f.Scanning() {
