@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -22,7 +21,7 @@ func TestAnOutlineHasASubscriptionsTablesAndNoOthersThatAreFollowed(t *testing.T
 		}
 	}
 	a := following("a", 1, 2, 3, 5, 6)
-	if all := o.update([]*catalog.Subscription{a, following("b", 4)}); !slices.Equal(all, keys.Set(row.Ranges([]int64{1, 2, 3, 4, 5, 6}))) {
+	if all := o.update([]*catalog.Subscription{a, following("b", 4)}); !slices.Equal(all, row.Ranges([]int64{1, 2, 3, 4, 5, 6})) {
 		t.Errorf("the union is %v", all)
 	}
 	expect(a, 2, 4)
