@@ -4,6 +4,7 @@ package jsontext
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -31,6 +32,21 @@ func AppendString(dst, text []byte) []byte {
 		}
 	}
 	return append(append(dst, text[copied:]...), '"')
+}
+
+// IsPlain reports whether text is ASCII that needs no escape, as most is. Quotes alone then make it a JSON string.
+func IsPlain(text []byte) bool {
+	const word, highBits = 8, 0x8080808080808080
+	if len(text) < word {
+		return !slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf || escapes[b] != "" })
+	}
+	for rest := text; len(rest) > word; rest = rest[word:] {
+		if bytes := binary.LittleEndian.Uint64(rest); bytes&highBits != 0 || needsEscape(bytes) {
+			return false
+		}
+	}
+	last := binary.LittleEndian.Uint64(text[len(text)-word:])
+	return last&highBits == 0 && !needsEscape(last)
 }
 
 // AppendLatin1 appends a JSON string that has a character for each byte.

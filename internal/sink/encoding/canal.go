@@ -141,6 +141,10 @@ func (t *canalTable) appendMember(dst []byte, column int, v *row.Value) []byte {
 	switch dst = append(dst, t.members[column]...); v.Kind() {
 	case row.Null:
 		return append(dst, "null"...)
+	case row.Int:
+		return append(strconv.AppendInt(append(dst, '"'), v.Int64(), 10), '"')
+	case row.Decimal:
+		return append(append(append(dst, '"'), v.Bytes()...), '"')
 	case row.Text, row.JSON:
 		return appendText(dst, v.Bytes())
 	case row.Binary:

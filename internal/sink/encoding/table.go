@@ -162,7 +162,10 @@ func quoted(text string) string { return string(appendText(nil, []byte(text))) }
 
 // appendText takes text that is not UTF-8 to be Latin-1, since TiDB lets a latin1 column hold any bytes.
 func appendText(dst, text []byte) []byte {
-	if utf8.Valid(text) {
+	switch {
+	case jsontext.IsPlain(text):
+		return append(append(append(dst, '"'), text...), '"')
+	case utf8.Valid(text):
 		return jsontext.AppendString(dst, text)
 	}
 	return jsontext.AppendLatin1(dst, text)

@@ -31,8 +31,7 @@ const (
 var (
 	topicName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,249}$`)
 	codecs    = map[string]kgo.CompressionCodec{
-		"none": kgo.NoCompression(), "gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(),
-		"lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+		"none": kgo.NoCompression(), "gzip": kgo.GzipCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
 	}
 )
 
@@ -49,8 +48,9 @@ type kafka struct {
 	dispatchers []dispatcher
 	// tombstones has one follow each delete of a table's row, and ddl has schema changes announced.
 	tombstones, ddl bool
-	codec           kgo.CompressionCodec
-	watermarks      bool
+	// compressor is nil for none.
+	compressor kgo.Compressor
+	watermarks bool
 	// eventsOnly says that no reader keeps a copy of the rows.
 	eventsOnly bool
 	// broadcasts lets a table whose key was replaced go to every partition.
@@ -100,7 +100,6 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		maxMessageBytes:    params.Size("max-message-bytes", maxMessageBytes, maxMessageBytes),
 		eventsOnly:         params.Choice("readers", "copies", "copies", "events") == "events",
 		broadcasts:         params.Choice("replaced-key", "stop", "stop", "broadcast") == "broadcast",
-		codec:              codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")],
 		clientID:           cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
 		tls:                params.TLS(),
 		signIn:             parseSignIn(params),
@@ -112,6 +111,11 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, isAvro && extension || !isAvro && k.watermarks)
 	k.registry, k.dispatchers = encoding.ParseRegistry(params, k.protocol), parseDispatchers(params, k.path, isAvro)
 	k.takesKeys = k.takesKeys && topicName.MatchString(k.path) && !k.ddl && len(k.dispatchers) == 1 && k.dispatchers[0].Kind == ""
+	if codec := params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd"); codec == "snappy" {
+		k.compressor = parallelSnappy{}
+	} else {
+		k.compressor, _ = kgo.DefaultCompressor(codecs[codec]) // It knows them all.
+	}
 	k.batches.Start(maxMessageBytes, maxMessageBytes)
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.

@@ -174,14 +174,13 @@ func (w *writer) checkStatedLimits(record *kgo.Record) error {
 }
 
 func (w *writer) savedByCompression(record *kgo.Record) int {
-	compressor, _ := kgo.DefaultCompressor(w.codec)
-	if compressor == nil {
+	if w.compressor == nil {
 		return 0
 	}
 	plain := slices.Concat(record.Key, record.Value)
 	for _, header := range record.Headers[commonHeaders:] {
 		plain = append(plain, header.Value...)
 	}
-	compressed, _ := compressor.Compress(new(bytes.Buffer), plain)
+	compressed, _ := w.compressor.Compress(new(bytes.Buffer), plain)
 	return max(len(plain)-len(compressed), 0)
 }

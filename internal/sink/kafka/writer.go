@@ -163,7 +163,8 @@ func (w *writer) startProducer(limit int) error {
 		kgo.MetadataMinAge(metadataAge), kgo.MetadataMaxAge(partitionsAge), kgo.RequestTimeoutOverhead(transactionTimeout/3),
 		kgo.TransactionalID(w.transactionalID), kgo.TransactionTimeout(transactionTimeout),
 		kgo.DefaultProduceTopic(w.topic), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(w.partitioner)),
-		kgo.ProducerBatchMaxBytes(int32(limit)), kgo.ProducerBatchCompression(w.codec), kgo.ProducerLinger(linger),
+		kgo.ProducerBatchMaxBytes(int32(limit)), kgo.ProducerLinger(linger),
+		kgo.WithCompressor(w.compressor), kgo.ProducerBatchCompression(kgo.NoCompression()), // The second holds if the first is nil.
 		kgo.MaxBufferedBytes(max(bufferedBytes, limit)), kgo.MaxBufferedRecords(bufferedRecords),
 		kgo.BrokerMaxWriteBytes(int32(max(limit, defaultBatchBytes)+requestSlackBytes)),
 	)...)
