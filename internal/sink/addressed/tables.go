@@ -93,6 +93,14 @@ func (t *Tables[T, E]) Take(s destination.Schema) (Step, error) {
 	return step, nil
 }
 
+// IsNeutral reports whether a schema change leaves every id its rows and its address, so that a copy need only take the definitions.
+func IsNeutral(changes []*fairfeedv1.TableChange) bool {
+	return len(changes) > 0 && !slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool {
+		return c.Before == nil || c.After == nil || c.Snapshot || len(schema.Emptied(c)) > 0 ||
+			!slices.Equal(schema.PhysicalIDs(c.Before), schema.PhysicalIDs(c.After)) || schema.Address(c.Before) != schema.Address(c.After)
+	})
+}
+
 // Of returns the table of a key in the store.
 func (t *Tables[T, E]) Of(key []byte) (T, error) {
 	table, found := t.ByID[IDOf(key)]

@@ -19,6 +19,12 @@ import (
 var errWatermarksOfParts = destination.Permanentf("TiCDC's watermarks name no part, so readers would take one part's for that of all; " +
 	"change the subscription to one part, or leave out watermarks and enable-tidb-extension")
 
+// Passes implements destination.Passer. Readers of DDL messages, a registry and hashed columns may each have a say in any change.
+func (w *tableWriter) Passes(changes []*fairfeedv1.TableChange) bool {
+	hashesColumns := func(c *fairfeedv1.TableChange) bool { return w.dispatcherOf(c.After).namesColumns() }
+	return !w.ddl && w.registry == nil && addressed.IsNeutral(changes) && !slices.ContainsFunc(changes, hashesColumns)
+}
+
 // Define has the leading part make the topics match the tables, for every part's rows. The others wait for it meanwhile.
 func (w *tableWriter) Define(s destination.Schema) error {
 	return w.withTimeout(func() error {
@@ -26,6 +32,13 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			return errWatermarksOfParts
 		}
 		w.setTime()
+		if w.Passes(s.Changes) {
+			err := w.postponed.Drain(w.insert)
+			if err == nil {
+				_, err = w.tables.Take(s)
+			}
+			return err
+		}
 		if s.Listed != nil || !s.Lead {
 			if err := w.readRegister(); err != nil {
 				return err
@@ -83,7 +96,7 @@ func (w *tableWriter) checkChanged(changes []*fairfeedv1.TableChange, defined []
 				return err
 			}
 		}
-		if !t.partitioning.byKey() && !slices.Contains(defined, id) {
+		if t.partitioning.namesColumns() && !slices.Contains(defined, id) {
 			if err := w.enterSpread(t, true); err != nil {
 				return err
 			}

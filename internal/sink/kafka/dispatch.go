@@ -78,6 +78,9 @@ func (k *kafka) dispatcherOf(table *fairfeedv1.Table) dispatcher {
 // byKey reports whether the table's key is hashed, whichever that is.
 func (p partitioning) byKey() bool { return p.Kind == "" || p.Kind == "index-value" && p.Index == "" }
 
+// namesColumns reports whether it is some columns that are hashed, whatever the key.
+func (p partitioning) namesColumns() bool { return p.Index != "" || p.Columns != nil }
+
 func (p partitioning) equal(other partitioning) bool {
 	return p.Kind == other.Kind && p.Index == other.Index && slices.Equal(p.Columns, other.Columns)
 }

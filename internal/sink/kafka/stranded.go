@@ -39,7 +39,7 @@ func (w *tableWriter) refuseRow(t *table, c *change.Change, previous, values []r
 	}
 	s := stranded{StoreKey: bytes.Clone(c.Key), CommitTS: c.CommitTS, RecordKey: t.encoder.AppendKey(nil, c.Key, previous)}
 	id, entry := w.entryOf(c)
-	if w.rows.moves(t, previous, values) && !t.partitioning.byKey() {
+	if t.partitioning.namesColumns() && w.rows.moves(t, previous, values) {
 		return w.refuseIfLarge(c, w.deleteAndInsert(t, c, previous, nil))
 	}
 	if bytes.Equal(s.RecordKey, t.encoder.AppendKey(nil, c.Key, values)) || slices.ContainsFunc(entry.Stranded, func(s stranded) bool { return s.precedes(c) }) {

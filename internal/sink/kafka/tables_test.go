@@ -353,3 +353,28 @@ func TestAnArchiveKeepsTheTopicOfATableThatWentWhileItWasAway(t *testing.T) {
 	must(t, f.openTables("{table}?", asArchive).list(newDefinition(6, "u")))
 	f.expectMessages("t", "INSERT t 1=a")
 }
+
+func TestOnlyADDLThatConcernsNoRecordPassesWithoutACommit(t *testing.T) {
+	f, before, wider, renamed := newFixture(t), newDefinition(5, "t"), newDefinition(5, "t"), newDefinition(5, "u")
+	wider.Columns = append(wider.Columns, &fairfeedv1.Column{Id: 3, Name: "added", Type: fairfeedv1.Column_INT, Nullable: true})
+	added := []*fairfeedv1.TableChange{{Before: before, After: wider}}
+	for _, query := range []string{"ddl=true", "partition=columns&columns=v"} {
+		if f.openTables("other?" + query).Passes(added) {
+			t.Errorf("a DDL passes with %s", query)
+		}
+	}
+	w := f.openTables("orders?")
+	for _, c := range []*fairfeedv1.TableChange{{After: before}, {Before: before}, {Before: before, After: renamed}, {Before: before, After: wider, Snapshot: true}} {
+		if w.Passes([]*fairfeedv1.TableChange{c}) {
+			t.Errorf("%v passes", c)
+		}
+	}
+	must(t, w.list(before), w.Write(slices.Values([]change.Change{edit(5, 1, "", "1=a")})), w.alter(before, wider, false))
+	if !w.Passes(added) || w.transaction == nil {
+		t.Error("an added column has ended the transaction")
+	}
+	must(t, w.deliver(edit(5, 2, "", "2=b")))
+	if all := f.records(); strings.Contains(string(all[0].Value), "added") || !strings.Contains(string(all[1].Value), "added") {
+		t.Errorf("got %s and %s", all[0].Value, all[1].Value)
+	}
+}
