@@ -117,7 +117,8 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 			return i, !cheap
 		case other.Unheard < here.Unheard && at.stalled: // If both lack its node, the other may only be later to give that up.
 			return i, !cheap || here.HeldBy != 0
-		case at.scanning && here.Slow && cheap && !other.Slow: // Its pages cannot be raced, so it goes by the other streams.
+		// Reads of the store cannot be raced, so they go by the other streams.
+		case here.Slow && !other.Slow && (at.scanning && cheap || here.repairs() && other.Abreast && other.handicap == 0):
 			return i, false
 		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.hearsAsMuch(here):
 			return i, true

@@ -280,6 +280,8 @@ func TestPick(t *testing.T) {
 		"nor to begin a read of the store again":    {owner: lacking, heir: lacking, current: 1, want: 1},
 		"unless the heir has yet to register":       {owner: lacking, heir: idle, current: 1},
 		"a rival does not end such a read either":   {owner: lacking, heir: answer{ProbeResponse: lacking.ProbeResponse, outruns: true}, at: stalled},
+		"or the puller that reads is slow":          {owner: says(&pullerv1.ProbeResponse{Abreast: true, Slow: true}), heir: lacking, at: stalled, want: 1},
+		"and its heir need not register":            {owner: says(&pullerv1.ProbeResponse{Abreast: true, Slow: true}), heir: idle, at: stalled},
 		"unless its log has what is read":           {owner: lacking, heir: answer{ProbeResponse: ready.ProbeResponse, outruns: true}, at: stalled, want: 1},
 	} {
 		if got, mustLast := pick([]answer{c.owner, c.heir}, c.current, c.at); got != c.want || mustLast != c.mustLast {

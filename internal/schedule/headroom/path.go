@@ -41,8 +41,8 @@ type path struct {
 	retrial time.Duration
 	// firstDelay is how late a node's changes were when they were first seen to be.
 	firstDelay time.Duration
-	// entered is when it came to its state, and seen its last sample.
-	entered, seen time.Time
+	// entered is when it came to its state, seen its last sample, and woke its first after a pause.
+	entered, seen, woke time.Time
 	// rate is what it carried in the last period, in bytes a second, and rateAlone what it carried while newcomers gave way.
 	rate, rateAlone float64
 	periodBegan     time.Time
@@ -52,9 +52,12 @@ type path struct {
 // observeDelay is observe for a node whose changes are so late. A short path makes them ever later.
 // A backlog that appears at once and then shrinks is that of a pause, at either end.
 func (p *path) observeDelay(delay time.Duration, bytes uint64, now time.Time) {
+	if now.Sub(p.seen) > shortAfter {
+		p.woke = now
+	}
 	if delay <= shortAfter {
 		p.firstDelay = 0
-	} else if p.firstDelay == 0 || now.Sub(p.seen) > shortAfter {
+	} else if p.firstDelay == 0 || now.Sub(p.woke) <= shortAfter { // The first figures after a pause may be from before it.
 		p.firstDelay = delay
 	}
 	p.observe(delay > shortAfter && (p.state != pathClear || delay > p.firstDelay), bytes, now)

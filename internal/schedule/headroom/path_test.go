@@ -97,3 +97,17 @@ func TestTheBacklogOfAPauseIsNoShortPath(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondPauseIsNoShortPath(t *testing.T) {
+	var p path
+	now := time.Now()
+	p.observeDelay(time.Second, 0, now) // It is still reading the backlog of the first.
+	now = now.Add(3 * time.Second)
+	p.observeDelay(time.Second, 0, now)
+	for delay := 4 * time.Second; delay > time.Second; delay -= step {
+		now = now.Add(step)
+		if p.observeDelay(delay, 0, now); p.state != pathClear {
+			t.Fatalf("at a falling delay of %v, the path is in state %d", delay, p.state)
+		}
+	}
+}
