@@ -17,6 +17,7 @@ These pages stay for their measurements. What the middle column does not name st
 | [Imports](sink-imports.md) | `import --current` | [One owner](one-owner.md), which knows whether an export is current |
 | [The memory limit](memory-limit.md) | Two budgets for messages, and the rules for slow readers | [Frames](frames.md) |
 | [Many consumers](many-consumers.md) | A stream for each slice, however light | [Joined legs](joined-legs.md) |
+| [Noticing sooner](noticing.md) | A leg's news of a lost node | [Its first stall](placement.md#what-is-left-of-the-detectors) |
 | [Noticing sooner](noticing.md) | Pinging a quiet node with empty SETTINGS | [PING frames](real-transport.md) |
 | [A cheaper lab](lab-cost.md) | The wheel of shards, and each shard's heap of rows | [A tape](lab-tape.md) of steps |
 | [Pacing](pacing.md) | Reading each node as its packets come | [Reading once a tick](ticks.md) |

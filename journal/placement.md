@@ -72,14 +72,61 @@ We traced that in one run of the new rule. The release gave copies up by its CPU
 | A race may last until it is decided | A slow consumer's little waits added up over a minute. The model found that. A leg that gains begins a new race |
 | A puller's reported cores are its limit, once it is calm | Two weak pullers handed keys back and forth 120 times in the model. What a puller has shown now stands until five calm minutes have passed |
 | A merged stream that waits for the network should try another puller | Behind full links all were sent away for nothing, and so was a consumer whose own link was full |
-| The race would replace the news of a lost node, and the comparison of unheard nodes | The race takes 0.9 s or more, where that news takes 0.15. And an heir with no copy has nothing to race with. Both stay |
 
 What did go is the count of quick moves, the longer rests and the longer patience of a crowded puller, and the rule that a copy which is read is kept. The product grew by about a thousand lines.
 
+## On separate machines: moves that fed themselves
+
+The rule above was built on one machine, where a slow puller is slow beside idle ones. Hosts that withhold a tenth to a quarter of their CPU showed three more cases.
+
+| Run | What happened | Cause |
+|---|---|---|
+| A million changes a second, six full pullers | Slices moved 7 times and plain streams 13. Lag reached 151 s, and stayed | A full puller keeps its feed on time by letting streams fall behind, whose work then counts as bulk. So each in turn seemed fresh, and to have room |
+| Two million shards, starting | 10 moves, from every puller in turn. The start took 400 s | Registering makes a puller look slow, so each move caused the next |
+| Both, and `larkspur-tables` | After a move, readers' backlogs came from the store, though the former owner had them | It was late, and so sent its legs to the new owner. Streams that were catching up were also sent away for a "slow path", which cancelled their reads |
+
+| Change | Alone |
+|---|---|
+| A puller that is *saturated* is no alternative: it gets no keys and no streams, and none is slow beside it | In a model of six pullers that are full in turn, 35 to 44 recuts became at most 3 |
+| A puller is not judged while it registers new shards, nor for as long again | With the above and changes to the start itself, two million shards started in 52 s. Most streams of the first run were then fresh 25 s after the burst, and five never were |
+| A former owner keeps the legs that are over 10 s behind. A merged stream that is so far behind leaves only a slow puller, or a path that carries less than it needs | Aimed at those five. Not measured alone |
+| A saturated puller sends a late merged stream away at once, and the next does not open its legs there | At a tenth of the size with 25% of its CPU, the lag p99 went from 5.5 s to 4.0 s, and stayed at 4.1 with the second half. With 40% it went from 3.1 to 2.3 s with that half. These are single runs, with 1 to 25% of the cores withheld |
+| A read of history leaves a slow puller for one that must read it too | [Seed 42013](#two-seeds) |
+
+The 10 s is a trade. A starved former owner would take far longer over a short backlog than the store does, and a long one is gigabytes of hot shards.
+
+### Why `pullers-fail-tables` opened 687,000 feeds
+
+Each is one shard's history. A third of the slices must be read so: their two pullers restart, or stop, before the scan ends. That is 150,000, and a tenth of the size opened 15,000 and 19,000.
+The rest is inferred, since the one traced run at full size had 29% of its cores withheld and collapsed. An exact snapshot of tables cannot pass its first DDL, so finished pieces wait for two minutes with no leg.
+Nothing then claimed their logs, and a full disk [drops those first](log-by-slice.md). A held piece now probes its one puller every 3 s.
+We had suspected that each DDL made the stream read all history again. The trace showed no restart, only reads in key order that were cut short and went on from their progress.
+
+### Two seeds
+
+- **42013** of `slow/campaign.yaml` showed its stall again, at 31 s. Every puller had restarted, so one piece needed 17 s of history, and read it at a puller with thin connections. No log had it, so nothing could outrun that one.
+- **43002** did not blame a path again. It pauses one puller twice in a row, and a unit test shows that the first figures after the second pause can be from before it, so that the delay seems to grow. That is mended.
+  At a load of 170 the replay had one other claim that the lab could not confirm, of full CPUs.
+
+## What is left of the detectors
+
+| Detector | Outcome |
+|---|---|
+| A leg's news that its puller has lost a node | **Deleted.** This is a weaker promise: the leg now leaves at its first stall, after 650 ms where it took 150. Over three partitions at a tenth of the size, the longest lags were 1.6, 1.6 and 1.7 s, from 1.3, 1.4 and 1.6. With no second copies they were 5.5 to 6.2 s, from 5.6 to 8.6 |
+| Half the weight for a puller that "may only be registering" | Replaced by seeing it register |
+| Comparing the nodes that two pullers hear | Stays. An heir with no copy has nothing to race with, and a cut-off owner is not late by its median node |
+| Crowding's rests | They choose no place. They make probes and small messages rarer on a full puller |
+
+## What stands between a failure and 2 s
+
+A plain consumer of a frozen puller waits for its own time limit, since nothing can reach it. The lab's waits 3 s, so it comes back 4.2 s behind, and that one peak is `pullers-fail`'s p99.
+`fairfeed gateway` and the Go client leave after one ping. At a tenth of the size, Go consumers' p99 through all the faults was 1.4 s.
+
+A starved puller sends a merged stream away when that is 2.2 s behind, and with a quarter of its CPU takes about another second to end it.
+
 ## Left to try
 
-- A plain consumer of a frozen puller waits for its own time limit, since nothing can reach it. `fairfeed gateway` and the Go client leave after one ping.
-- A merged stream leaves a starved puller 2 to 4 s late, since that puller must end it. A check at its start could refuse it sooner.
 - A reader that is behind its own thin link tries each copy, about five times a leg in 150 s.
 - A share comes back by a third every five minutes, so a puller that was slow for half a minute carries less for up to 40.
-- A preference for the reader's zone fits in two places: the order of `candidates`, and a standing handicap in `answer.reach`.
+- A stream that opens anew knows no former owner. A puller could read a peer's log where it now reads the store, which would also cover that.
+- A sink that moves again during its 10 s wait for a dead puller begins that wait anew.

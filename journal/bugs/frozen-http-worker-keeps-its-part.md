@@ -33,4 +33,8 @@ It sets no lowest rate of acknowledgements, so a deadline for them would displac
 A deadline that doubles whenever a worker is displaced would let the slow one through in the end, but each miss still has two live workers on one part.
 It must also count only from a checkpoint that was sent, or an outage of the store would displace every worker. A puller can see both that and the acknowledgement. A gateway sees only the first, and its puller only the second.
 
+**Why it must stay.** Take two workers whose buffers hold 2,000 rows and then a checkpoint. One is frozen, and the other handles a row a second and will acknowledge there. For half an hour they send the same bytes.
+So a rule that frees the first part in 10 s gives the second to a spare while its worker still writes old rows, which turns a stall into a wrong copy. Asking for both a closed window and no acknowledgement changes nothing.
+The [Python client](../../docs/python.md) and any gRPC worker are replaced in time.
+
 **Tests.** `TestASpareSucceedsAFrozenHTTPWorker` is expected to fail. The two beside it cover the table.
