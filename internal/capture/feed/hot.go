@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -31,4 +32,9 @@ func (f *Feed) listHotShards(ctx context.Context) {
 func (f *Feed) listedLong(s *shard) bool {
 	rates := f.hot.Load()
 	return rates != nil && s.liveAt == 0 && isLong(liveOverCatchUp*float64(rates.Clip(s.Span()).Max()), s.checkpoint(), f.Now())
+}
+
+// Hot returns the listed shards of which a second makes a long catch-up.
+func (f *Feed) Hot() keys.Set {
+	return cmp.Or(f.hot.Load(), new(keys.Timeline)).Reached(longCatchUpBytes)
 }

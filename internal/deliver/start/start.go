@@ -35,6 +35,7 @@ type Feed interface {
 	Now() uint64
 	Unfollowed(set keys.Set) keys.Set
 	Follow(set keys.Set, ts uint64)
+	Hot() keys.Set
 }
 
 // Catalog is the part of catalog.Catalog that a Starter uses.
@@ -46,6 +47,9 @@ type Catalog interface {
 
 // Starter is safe for concurrent use.
 type Starter struct {
+	// Tables, if set, returns keys that include those of a subscription's tables, and no others that are followed.
+	Tables func(*catalog.Subscription) keys.Set
+
 	feed    Feed
 	catalog Catalog
 	layout  func() *pullerv1.Layout
@@ -144,7 +148,8 @@ func (s *Starter) plan(wanted keys.Set, heard []report) (starts keys.Timeline, a
 	}
 	now := s.feed.Now()
 	// A subscription gets its start before the catalog has it. If keys began a moment after that, it would read every shard again.
-	latest := tso.Add(now, -gatherFor)
+	// A hot shard is not worth that: each second is held in memory several times over, and stalls its node's stream.
+	latest := keys.Timeline{{Range: keys.Everything, TS: now}}.Only(s.feed.Hot()).Join(keys.Timeline{{Range: keys.Everything, TS: tso.Add(now, -gatherFor)}})
 	all := slices.DeleteFunc(s.needs(wanted, heard), func(n need) bool { return !n.established && n.stale(now) })
 	for _, slice := range s.layout().Slices {
 		span := keys.FromProto(slice.Range)
@@ -157,7 +162,7 @@ func (s *Starter) plan(wanted keys.Set, heard []report) (starts keys.Timeline, a
 		awaited = awaited || slices.ContainsFunc(needs, func(n need) bool { return !n.heard && n.progress.TS > floor && n.stale(now) })
 		span = within.Span() // A new table costs nothing for the others in its slice.
 		meeting := func(set keys.Set, floor uint64) keys.Timeline {
-			timelines := []keys.Timeline{{{Range: span, TS: latest}}}
+			timelines := []keys.Timeline{latest}
 			for _, n := range needs {
 				timeline := n.progress.Within(span).Only(n.ranges.Meeting(span))
 				if !n.isFirst || tso.Sub(now, n.progress.TS) > maxAge {
@@ -217,6 +222,9 @@ func (s *Starter) needs(wanted keys.Set, heard []report) (needs []need) {
 					}
 				}
 				needs = append(needs, need{ranges: ranges.OfLeg(leg), progress: progress, heard: true, established: leg.Established, isFirst: leg.Established && progress.TS == sub.StartTS})
+			}
+			if len(sub.Tables) > 0 && s.Tables != nil {
+				unheard = unheard.Intersect(s.Tables(sub))
 			}
 			established := s.Established(sub, position.Position{TS: acked.TS, Unscanned: acked.Owed})
 			needs = append(needs, need{ranges: unheard, progress: keys.Progress{TS: acked.TS}, established: established, isFirst: established && acked.TS == sub.StartTS})

@@ -26,6 +26,7 @@ type world struct {
 	*Starter
 	subs  []*catalog.Subscription
 	acked []uint64
+	hot   keys.Set
 
 	mu     sync.Mutex
 	starts keys.Timeline
@@ -58,6 +59,8 @@ func (w *world) Progress(sub *catalog.Subscription) catalog.Progress {
 }
 
 type feedOf struct{ *world }
+
+func (f feedOf) Hot() keys.Set { return f.hot }
 
 func (feedOf) Now() uint64 { return now }
 
@@ -140,6 +143,16 @@ func TestKeysStartEarlyEnoughForASubscriptionThatIsBeingCreated(t *testing.T) {
 	w.subscribe(all, 0)
 	w.Follow(t.Context(), keys.Set{all})
 	w.wantStarts(t, keys.Step{Range: all, TS: ago(1)})
+}
+
+func TestAHotShardStartsNoEarlierThanItsOwnReaders(t *testing.T) {
+	w := newWorld()
+	w.subscribe(all, 0)
+	w.subscribe(all, 3)
+	w.subs[1].Tables, w.hot = []string{"shop.cold"}, keys.Set{right}
+	w.Tables = func(*catalog.Subscription) keys.Set { return keys.Set{{Start: "a", End: "b"}} }
+	w.Follow(t.Context(), keys.Set{all})
+	w.wantStarts(t, keys.Step{Range: keys.Range{Start: "a", End: "b"}, TS: ago(3)}, keys.Step{Range: keys.Range{Start: "b", End: "m"}, TS: ago(1)}, keys.Step{Range: right, TS: now})
 }
 
 func TestEachKeyStartsWhereItsOwnReadersAre(t *testing.T) {

@@ -31,6 +31,9 @@ type others struct {
 // evenShare is the part of a limit that pullers divide evenly, so that one with few changes can still be some seconds behind.
 const evenShare = 0.2
 
+// slightRate is added to each puller's. One that begins on a hot shard must not give way to others that need next to nothing.
+const slightRate = 4 << 20
+
 // SetFeedRates says how many bytes a second each node produces for this puller's feed. The caller must not change
 // the map, and must leave the others time to hear of it before the next call.
 func (b *Broker) SetFeedRates(rates map[uint64]uint64) {
@@ -48,11 +51,8 @@ func (b *Broker) SetFeedRates(rates map[uint64]uint64) {
 // so the shares add up to at most 1 even when all rates jump at once.
 func (b *Broker) FeedShare(node uint64) float64 {
 	o, bytesPerSecond := b.others.Load(), float64((*b.knownRates.Load())[node])
-	total := float64(o.nodes[node].feedBytesPerSecond) + bytesPerSecond*float64(1+o.unheard)
-	if total == 0 {
-		return 1 / float64(1+o.count)
-	}
-	return evenShare/float64(1+o.count) + (1-evenShare)*bytesPerSecond/total
+	total := float64(o.nodes[node].feedBytesPerSecond) + bytesPerSecond*float64(1+o.unheard) + slightRate*float64(1+o.count)
+	return evenShare/float64(1+o.count) + (1-evenShare)*(bytesPerSecond+slightRate)/total
 }
 
 func (l *lender) others() *others {

@@ -14,7 +14,7 @@ import (
 func TestSharesOfANodesMemoryFollowTheRatesAndAddUpToOne(t *testing.T) {
 	t.Parallel()
 	const node = 1
-	pullers, rates := startCluster(t, 4, 6), []float64{7000, 2000, 1000, 0}
+	pullers, rates := startCluster(t, 4, 6), []float64{7000e12, 2000e12, 1000e12, 0}
 	for i, p := range pullers {
 		for range 2 {
 			p.SetFeedRates(map[uint64]uint64{node: uint64(rates[i]), node + 1: 1 << 30})
@@ -24,11 +24,20 @@ func TestSharesOfANodesMemoryFollowTheRatesAndAddUpToOne(t *testing.T) {
 		await(t, "its share", func() bool { return math.Abs(pullers[i].FeedShare(node)-want) < 1e-9 })
 	}
 	// A rate that jumps gains nothing until the others have had time to hear of it.
-	pullers[3].SetFeedRates(map[uint64]uint64{node: 1 << 30})
+	pullers[3].SetFeedRates(map[uint64]uint64{node: 1 << 62})
 	await(t, "the others to give way", func() bool { return pullers[0].FeedShare(node) < 0.06 })
 	if share := pullers[3].FeedShare(node); math.Abs(share-0.05) > 1e-9 {
 		t.Errorf("its share has risen to %v", share)
 	}
+}
+
+func TestSlightRatesShareANodesMemoryAboutEvenly(t *testing.T) {
+	t.Parallel()
+	pullers := startCluster(t, 2, 6)
+	for range 2 {
+		pullers[0].SetFeedRates(map[uint64]uint64{1: 1 << 20})
+	}
+	await(t, "a little less than half", func() bool { return pullers[1].FeedShare(1) > 0.45 && pullers[1].FeedShare(1) < 0.5 })
 }
 
 func TestAPullerThatHasSaidNothingIsTakenToBeAsBusy(t *testing.T) {
