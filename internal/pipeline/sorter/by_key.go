@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// sortedBytes is the most that is read back from the disk to be sorted. A larger pile is cut at up to maxCuts keys.
-	sortedBytes = 4 << 20
-	maxCuts     = 63
+	// sortedBytes is the most that is read back from the disk to be sorted, and indexedBytes the most that is sorted
+	// in memory, since no budget covers its index. A larger pile is cut at up to maxCuts keys.
+	sortedBytes, indexedBytes = 4 << 20, 24 << 20
+	maxCuts                   = 63
 )
 
 // ByKey reads a pile in the order of its keys, and each key's changes in the order of arrival.
@@ -31,9 +32,10 @@ type keyed struct {
 // ByKey lasts until the pile is released. A large pile takes as much of disk again while it is read.
 func (p *Pile) ByKey(disk *scratch.Disk) *ByKey { return &ByKey{pile: p, disk: disk} }
 
-// Read may be repeated. A change lasts until visit returns, and last says that its key has no more.
+// Read may be repeated. last says that a change's key has no more. Its bytes last until visit returns,
+// or with no disk until the pile is released.
 func (b *ByKey) Read(visit func(c *change.Change, last bool) error) (err error) {
-	if len(b.pile.extents) > 0 && b.pile.Bytes > sortedBytes {
+	if len(b.pile.extents) > 0 && b.pile.Bytes > sortedBytes || b.disk != nil && b.pile.Bytes > indexedBytes {
 		return b.readInRanges(visit)
 	}
 	if b.sorted == nil {

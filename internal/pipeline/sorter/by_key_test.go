@@ -13,7 +13,7 @@ import (
 )
 
 func TestAPileIsReadByKeyHoweverLargeItOrOneKeyIs(t *testing.T) {
-	for _, c := range []struct{ memory, count int }{{1 << 30, 20_000}, {0, 3000}, {0, 20_000}} {
+	for _, c := range []struct{ memory, count int }{{1 << 30, 30_000}, {0, 3000}, {0, 20_000}} {
 		random, memory, disk := rand.New(rand.NewPCG(1, 2)), budget.New(int64(c.memory)), scratch.Open(t.TempDir(), 1<<30)
 		piles, want := NewPiles(memory, disk), make([]change.Change, c.count)
 		for i := range want {

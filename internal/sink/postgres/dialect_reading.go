@@ -44,19 +44,7 @@ func (d dialect) Shared(name string) string {
 }
 
 func (s *session) Scan(query string, visit func(cells [][]byte)) error {
-	var heard atomic.Bool
-	return s.watchRows(&heard, func() error {
-		if err := s.conn.send(s.ctx); err != nil {
-			return err
-		}
-		result := s.conn.PgConn().ExecParams(s.ctx, query, nil, nil, nil, nil)
-		for result.NextRow() {
-			heard.Store(true)
-			visit(result.Values())
-		}
-		_, err := result.Close()
-		return classify(err)
-	})
+	return s.ScanAll([]string{query}, func(_ int, cells [][]byte) { visit(cells) })
 }
 
 func (s *session) ScanAll(statements []string, visit func(query int, cells [][]byte)) error {
@@ -64,7 +52,8 @@ func (s *session) ScanAll(statements []string, visit func(query int, cells [][]b
 	for _, statement := range statements {
 		batch.ExecParams(statement, nil, nil, nil, nil)
 	}
-	return s.watch(func() error {
+	var heard atomic.Bool
+	return s.watchRows(&heard, func() error {
 		if err := s.conn.send(s.ctx); err != nil {
 			return err
 		}
@@ -72,6 +61,7 @@ func (s *session) ScanAll(statements []string, visit func(query int, cells [][]b
 		for query := 0; results.NextResult(); {
 			result := results.ResultReader()
 			for result.NextRow() {
+				heard.Store(true)
 				visit(query, result.Values())
 			}
 			if len(result.FieldDescriptions()) > 0 {
