@@ -2,10 +2,17 @@ package replicas
 
 import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
 // A source that was loaded from a replica's dump has the names of the sink's own columns and index.
 var ownNameCases = map[string]func(*replica){
+	"none of the sink's own tables is taken": func(r *replica) {
+		t := r.table(1, "snapshot_guard", 1, typed("id", fairfeedv1.Column_INT)).edit(func(t *fairfeedv1.Table) { t.Database = "fairfeed" })
+		r.params, r.tables = "adopt=true", []table{t}
+		sinktest.Stops(r, r.try(scan(startTS, r.tables)), "one of the sink's own tables")
+	},
+
 	"a table has them from the start": func(r *replica) {
 		t := r.table(1, "t", 1, number("id"), number("_fairfeed_rowid"), number("_Fairfeed_Partition"), number("_fairfeed_rowid_")).hashed()
 		source := t.unclustered().unique(0, "_fairfeed_rowid")

@@ -128,6 +128,25 @@ var windowCases = map[string]func(*replica){
 		r.expectWhole("3:0")
 	},
 
+	"in an archive the latest row of a key stays, whatever its id in the store, also after a replay": func(r *replica) {
+		t := r.plain(1, "t")
+		r.part.Skips.Delete = true
+		withID := func(rowID, id, n int) change.Change {
+			c := t.put(rowID, 0)
+			c.Value = t.put(id, n).Value
+			return c
+		}
+		r.load([]table{t.edit(func(t *fairfeedv1.Table) { t.Handle = fairfeedv1.Table_ROW_ID })}, withID(5, 1, 1), withID(6, 2, 1))
+		history := []batch{joined(at(20, withID(9, 1, 2)), at(21, withID(7, 1, 3))), at(22, withID(8, 1, 4))}
+		r.deliver(history[0])
+		r.expect("SELECT id, n FROM @.t", "1:3 2:1")
+		r.deliver(history[1])
+		r.seek(createdTS, r.tables...)
+		r.deliver(history...)
+		r.expect("SELECT id, n FROM @.t", "1:4 2:1")
+		r.expect(shownWatermark, "22")
+	},
+
 	"a commit that is divided shows only whole transactions, whenever it crashes": func(r *replica) {
 		fuse := r.newFuse(r.T)
 		for crash, commit := true, int64(1); crash; commit++ {

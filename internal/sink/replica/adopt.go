@@ -22,6 +22,9 @@ type occupant struct {
 }
 
 func (w *writer) occupantOf(name Name) (o occupant, _ error) {
+	if strings.EqualFold(name.Database, ownDatabase) && slices.Contains(ownTables, strings.ToLower(name.Table)) {
+		return o, destination.Permanentf("%s is one of the sink's own tables; give the source's another name with --route, or leave it out", name)
+	}
 	rows, err := Query(w.conn, "SELECT 1 FROM information_schema.tables WHERE "+name.Condition(w.conn))
 	if o.exists = len(rows) > 0; err == nil {
 		rows, err = Query(w.conn, "SELECT subscription, subscription_id, definition FROM fairfeed.owned_tables WHERE "+name.Condition(w.conn))

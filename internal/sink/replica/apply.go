@@ -138,7 +138,7 @@ func (p *part) applyTo(w *work) error {
 			return err
 		}
 	}
-	if w.replays && w.constrained && !p.progress.Stale[w.Serial] {
+	if w.replays && w.constrained && !p.progress.Stale[w.Serial] && !p.turn.Skips.Any() {
 		return p.replay(w, puts)
 	}
 	return p.upsert(w, puts)

@@ -31,6 +31,8 @@ type OwnTypes struct {
 	Guarded string
 }
 
+var ownTables = []string{"parts", "owned_tables", "stale_rows", "snapshot_guard", "replicas", "waiting_rows"}
+
 // lastOwnTable is the one that Setup creates last.
 var lastOwnTable = Name{ownDatabase, "waiting_rows"}
 

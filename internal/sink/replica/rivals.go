@@ -8,6 +8,7 @@ import (
 
 // evict deletes those rivals of puts that are proven to be out of date. A stale row is. After changes were skipped, so is
 // one that has the very same bytes in one of the source's unique indexes. In neither case is there a watermark.
+// In an archive a rival is a row that the source has deleted, and whose key it has used again.
 func (p *part) evict(w *work, puts []put) (evicted bool, err error) {
 	if len(p.evictions(w, puts[:1])) == 0 {
 		return false, nil
@@ -33,7 +34,9 @@ func (p *part) evictions(w *work, puts []put) (statements []string) {
 		if p.progress.Stale[w.Serial] {
 			statements = append(statements, p.deleteStale(w.Table, w.matching(index, puts, Equal)))
 		}
-		if p.skipped && !w.replays {
+		if p.turn.Skips.Any() && !index.isOwn() {
+			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts, Equal))
+		} else if p.skipped && !w.replays {
 			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts, Identical))
 		}
 	}

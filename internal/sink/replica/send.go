@@ -91,7 +91,7 @@ func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed boo
 	switch {
 	case s.progress.Stale[e.Serial]: // The marks are in the lead's transaction.
 		own, anyPart = s.own[0], s.own[0]
-	case e.constrained && (s.replays || s.skipped): // Any row may have a rival.
+	case e.constrained && (s.replays || s.skipped || s.turn.Skips.Any()): // Any row may have a rival.
 		anyPart = own
 	}
 	if !changed { // A snapshot's rows come in long runs, and replace none of their own.
@@ -101,6 +101,9 @@ func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed boo
 	moves, err := s.sendDeletes(e, changes, finder, own, anyPart)
 	if err != nil {
 		return err
+	}
+	if e.constrained && s.turn.Skips.Any() {
+		return s.sendInOrder(e, changes, finder, own)
 	}
 	return changes.Read(func(c *change.Change, last bool) error {
 		if repeated = repeated || !last; !last {
@@ -115,6 +118,22 @@ func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed boo
 		}
 		return s.sendRow(e, c, finder, u, overwrites)
 	})
+}
+
+// sendInOrder is for an archive, where rows of several keys in the store may have one at the server. The latest stays.
+func (s *sender) sendInOrder(e *encoder, changes *sorter.ByKey, finder *sampleFinder, own *unit) error {
+	rows := sorter.NewSpool(overlapBytes, s.turn.Disk)
+	defer rows.Drop()
+	err := changes.Read(func(c *change.Change, last bool) error {
+		if !last || c.Op == fairfeedv1.Change_DELETE {
+			return nil
+		}
+		return rows.Add(c)
+	})
+	if err != nil {
+		return err
+	}
+	return rows.Drain(func(c *change.Change) error { return s.sendRow(e, c, finder, own, true) })
 }
 
 func (s *sender) sendRow(e *encoder, c *change.Change, finder *sampleFinder, u *unit, overwrites bool) error {
