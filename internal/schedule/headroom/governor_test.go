@@ -82,3 +82,12 @@ func TestBytesAreCheapOnlyWhileTheProcessorsAloneAreShort(t *testing.T) {
 	g.outbound.stepsSinceFull, g.config.Sockets.slowAt = scarceFor, time.Now()
 	expect(false, time.Second, "with a short path too")
 }
+
+func TestALoopbackConnectionIsNoShortPath(t *testing.T) {
+	for host, short := range map[string]bool{"127.0.0.1": false, "192.0.2.1": true} {
+		s := socket{remote: &net.TCPAddr{IP: net.ParseIP(host)}}
+		if s.backlogged(socketState{unsent: true}) != short {
+			t.Errorf("bytes that wait for %s wait for the network: %t", host, !short)
+		}
+	}
+}
