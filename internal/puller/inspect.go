@@ -14,6 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -129,12 +130,18 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 	if subscribed == nil {
 		return nil
 	}
+	awaited, late := p.member.View().Awaited(p.config.Advertise), p.legs.Late()
 	for _, slice := range listed {
 		reach := &peerv1.Resolved{Slice: slice.Range, Ts: p.feed.Now()}
 		if within := subscribed.Clip(keys.FromProto(slice.Range)); len(within) > 0 {
 			reach.Ts, reach.Shards = p.feed.Resolved(within), p.feed.Count(keys.Set{within.Span()})
 			if reach.CaughtUpTs = reach.Ts; reach.Ts != 0 && tso.Sub(p.feed.Now(), reach.Ts) > feed.ResolvedSpread {
 				reach.CaughtUpTs = p.feed.CaughtUp(within)
+			}
+			reach.OwedSinceTs = late.OwedSince(within.Span(), reach.Ts)
+			if awaited.Overlaps(within.Span()) {
+				_, since := p.feed.Missing(within, change.NoPrevious, keys.Progress{})
+				reach.LoggedSinceTs = max(since, p.log.FloorOf(within))
 			}
 		}
 		if !knowsTables && !schema.TableKeys.Intersect(keys.FromProto(slice.Range)).Empty() {

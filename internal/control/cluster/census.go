@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/census"
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	censusReuse = 100
 	// maxCensusAge bounds that, for a census that sat through an outage.
 	maxCensusAge = 15 * time.Minute
+	// A first cut weighs up to mostHotShards that take leastHotBytes a second or more.
+	mostHotShards, leastHotBytes = 64, 2 << 20
 )
 
 // storeDetail leaves 64 pullers over ten runs for each of their slices. Measured load refines the cuts later.
@@ -34,6 +38,8 @@ type censusTaker struct {
 
 type storeCensus struct {
 	weights *layout.Profile
+	// hot has a sample for each shard that the placement server lists as hot, and one with no load where that ends.
+	hot     []layout.Sample
 	expires time.Time
 }
 
@@ -71,7 +77,37 @@ func (t *censusTaker) count(ctx context.Context) {
 		t.cfg.Logger.Warn("cannot size the store's shards, so slices are cut by their number", "error", err)
 	}
 	reuse := min(max(t.cfg.timing.censusAge, censusReuse*time.Since(began)), maxCensusAge)
-	t.latest.Store(&storeCensus{weights: weights, expires: time.Now().Add(reuse)})
+	t.latest.Store(&storeCensus{weights: weights, hot: t.listHot(ctx, weights.Total()), expires: time.Now().Add(reuse)})
+}
+
+// listHot gives them at most that weight together, since the load of the others is not known.
+func (t *censusTaker) listHot(ctx context.Context, most float64) (samples []layout.Sample) {
+	if t.cfg.HotShards == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.cfg.timing.peerCall)
+	defer cancel()
+	listed, _ := t.cfg.HotShards(ctx, mostHotShards) // Without it, the owners find them.
+	listed = slices.DeleteFunc(slices.Clone(listed), func(hot tikv.HotShard) bool { return hot.BytesPerSecond < leastHotBytes })
+	var bytes float64
+	for _, hot := range listed {
+		bytes += hot.BytesPerSecond
+	}
+	for _, hot := range listed {
+		samples = append(samples, layout.Sample{Start: hot.Start, ChangesPerSecond: hot.BytesPerSecond / max(changeBytes, bytes/most)}, layout.Sample{Start: hot.End})
+	}
+	return samples
+}
+
+// cut returns a layout for pullers that follow nothing yet, once get has returned a census. It shares out the hot shards:
+// their first catch-ups would outgrow one puller's memory, and no recut can help before they have caught up.
+func (t *censusTaker) cut(pullers []string) layout.Layout {
+	latest := t.latest.Load()
+	plan := layout.Cut(latest.weights, pullers)
+	if len(latest.hot) == 0 {
+		return plan
+	}
+	return layout.Even(plan, pullers, layout.Resource{Weights: latest.weights.WithLoad(latest.hot, plan)})
 }
 
 func (t *censusTaker) countRows(ctx context.Context, spans []keys.Range) ([]uint64, error) {

@@ -84,7 +84,8 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 	p.next.plan = p.roster.Zones.Separate(p.next.plan, layout.Except(p.next.seats, slices.Collect(maps.Keys(c.absentSince))))
 	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(successor, owner, key string) bool {
 		return p.next.plan.Equal(p.state.plan) && !c.cfg.Health(successor).SlowBeside(c.cfg.Health(owner)) &&
-			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion())
+			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion()) &&
+			(p.survey().covers(successor, owner, key) || slices.Contains(p.roster.Draining, owner) || time.Since(c.revisionSeen) > lateLegPatience)
 	})
 	p.next.zones = p.zones()
 	if p.next.live.Equal(p.state.live) && p.next.plan.Equal(p.state.plan) && slices.Equal(p.next.seats, p.state.seats) &&

@@ -50,6 +50,7 @@ type fixture struct {
 	addr     string // etcd's
 	pool     *peers.Pool
 
+	listedHot  []tikv.HotShard
 	shards     atomic.Int64
 	storeCalls atomic.Int64
 	storeDown  atomic.Bool
@@ -129,6 +130,8 @@ type puller struct {
 	stop func()
 
 	filling, lagging, scanning atomic.Bool
+	// owing says that its legs are a minute behind. Its log always began half a minute ago.
+	owing atomic.Bool
 	// unregistered is how many shards of each slice it has yet to register. Each Inspect registers one.
 	unregistered atomic.Int64
 	// capacity, unless 0, is how many shards it can own. Past that it is over capacity, and never fills.
@@ -171,7 +174,8 @@ func (f *fixture) startOn(listener net.Listener, prepare ...func(*puller)) *pull
 }
 
 func (f *fixture) config(self string) Config {
-	return Config{Etcd: f.etcd, Self: self, Version: "test", Store: f, Peers: f.pool, Logger: slog.New(slog.DiscardHandler), timing: f.timing}
+	hot := func(context.Context, int) ([]tikv.HotShard, error) { return f.listedHot, nil }
+	return Config{HotShards: hot, Etcd: f.etcd, Self: self, Version: "test", Store: f, Peers: f.pool, Logger: slog.New(slog.DiscardHandler), timing: f.timing}
 }
 
 // startSettled starts n pullers, and a subscription once they have settled.
@@ -240,7 +244,10 @@ func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.Inspe
 	// Like a real puller, it follows only the slices that it owns or is about to.
 	response, view := &peerv1.InspectResponse{Puller: status}, p.View()
 	for _, r := range view.Owned(p.addr).Union(view.Awaited(p.addr)) {
-		response.Slices = append(response.Slices, &peerv1.Resolved{Slice: r.Proto(), Ts: resolved, Shards: status.GetShards()})
+		reach := &peerv1.Resolved{Slice: r.Proto(), Ts: resolved, Shards: status.GetShards(), LoggedSinceTs: tso.FromTime(time.Unix(970, 0))}
+		if response.Slices = append(response.Slices, reach); p.owing.Load() {
+			reach.OwedSinceTs = tso.FromTime(time.Unix(940, 0))
+		}
 	}
 	return response, nil
 }

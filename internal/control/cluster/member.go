@@ -25,6 +25,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/census"
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // Config says how to join a cluster.
@@ -38,7 +39,9 @@ type Config struct {
 	// MemoryLimit is only passed on to the other members.
 	MemoryLimit int64
 	Store       census.Store
-	Peers       *peers.Pool
+	// HotShards, if set, is tikv.Store's.
+	HotShards func(ctx context.Context, most int) ([]tikv.HotShard, error)
+	Peers     *peers.Pool
 	// Health says how fresh a puller is, this one included. By default all are.
 	Health func(address string) health.Health
 	// Logger defaults to slog.Default.

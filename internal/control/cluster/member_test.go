@@ -12,6 +12,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 func (p *puller) lists(other *puller) bool {
@@ -79,6 +80,34 @@ func TestANewcomerOwnsNothingUntilItIsFresh(t *testing.T) {
 	all = append(all, newcomer)
 	f.settled(all...)
 	f.checkEven(all...)
+}
+
+func TestAHandOverWaitsForLegsThatAreBehindTheSuccessorsLog(t *testing.T) {
+	f := newFixture(t)
+	owner := f.startSettled(1)[0]
+	owner.owing.Store(true)
+	newcomer := f.start()
+	f.await("the newcomer is listed", func() bool { return newcomer.lists(newcomer) })
+	f.awaitMore(&newcomer.inspections)
+	if owned := newcomer.View().Owned(newcomer.addr); len(owned) > 0 {
+		t.Fatalf("it owns %v too early", owned)
+	}
+	owner.owing.Store(false)
+	f.settled(owner, newcomer)
+	f.checkEven(owner, newcomer)
+}
+
+func TestTheFirstCutSharesOutAHotRange(t *testing.T) {
+	f := newFixture(t)
+	for shard := range 6 {
+		f.listedHot = append(f.listedHot, tikv.HotShard{Range: keys.Range{Start: shardKey(10 + shard), End: shardKey(11 + shard)}, BytesPerSecond: 20 << 20})
+	}
+	f.idle.Store(true)
+	all := []*puller{f.start(), f.start(), f.start()}
+	f.settled(all...)
+	for _, p := range all {
+		f.await("each has two of them", func() bool { return p.owns(16)-p.owns(10) == 2 })
+	}
 }
 
 func TestADeadCoordinatorIsCoveredForAndGetsItsSlicesBack(t *testing.T) {

@@ -55,8 +55,8 @@ func due(last *time.Time, period time.Duration) bool {
 // planFirst cuts by the census. If that takes long it stores a single slice
 // meanwhile, because without a layout every puller follows everything.
 func (c *coordinator) planFirst(ctx context.Context, p *pass) {
-	if weights := c.census.get(ctx); weights != nil {
-		p.next.seats, p.next.plan, c.guessed = p.roster.Serving, layout.Cut(weights, p.roster.Serving), true
+	if c.census.get(ctx) != nil {
+		p.next.seats, p.next.plan, c.guessed = p.roster.Serving, c.census.cut(p.roster.Serving), true
 		if p.next.live == nil || p.survey().idle() {
 			p.next.live = p.next.plan
 		}
@@ -74,7 +74,7 @@ func (c *coordinator) reseat(ctx context.Context, p *pass) {
 	}
 	p.next.seats = p.roster.Serving
 	if p.survey().idle() {
-		p.next.plan, c.guessed = layout.Cut(weights, p.next.seats), true
+		p.next.plan, c.guessed = c.census.cut(p.next.seats), true
 		p.next.live = p.next.plan
 		return
 	}

@@ -649,7 +649,11 @@ type Resolved struct {
 	// In `slices` only: how far the puller has had every change that was made, though a lock may hold `ts` further back.
 	CaughtUpTs uint64 `protobuf:"varint,3,opt,name=caught_up_ts,json=caughtUpTs,proto3" json:"caught_up_ts,omitempty"`
 	// Those that it follows there.
-	Shards        *v1.ShardCounts `protobuf:"bytes,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards *v1.ShardCounts `protobuf:"bytes,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	// In `slices` only. A puller that is to take the slice over has logged all of its changes above `logged_since_ts`.
+	// The established legs that are behind at this one, if any, are owed those above `owed_since_ts`.
+	LoggedSinceTs uint64 `protobuf:"varint,5,opt,name=logged_since_ts,json=loggedSinceTs,proto3" json:"logged_since_ts,omitempty"`
+	OwedSinceTs   uint64 `protobuf:"varint,6,opt,name=owed_since_ts,json=owedSinceTs,proto3" json:"owed_since_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +714,20 @@ func (x *Resolved) GetShards() *v1.ShardCounts {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Resolved) GetLoggedSinceTs() uint64 {
+	if x != nil {
+		return x.LoggedSinceTs
+	}
+	return 0
+}
+
+func (x *Resolved) GetOwedSinceTs() uint64 {
+	if x != nil {
+		return x.OwedSinceTs
+	}
+	return 0
 }
 
 type LegReport struct {
@@ -1194,13 +1212,15 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\theld_back\x18\x03 \x01(\bR\bheldBack\x12\x1f\n" +
 	"\vawaits_turn\x18\n" +
 	" \x01(\bR\n" +
-	"awaitsTurn\"\x9b\x01\n" +
+	"awaitsTurn\"\xe7\x01\n" +
 	"\bResolved\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05slice\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12 \n" +
 	"\fcaught_up_ts\x18\x03 \x01(\x04R\n" +
 	"caughtUpTs\x120\n" +
-	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\"\xe0\x05\n" +
+	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\x12&\n" +
+	"\x0flogged_since_ts\x18\x05 \x01(\x04R\rloggedSinceTs\x12\"\n" +
+	"\rowed_since_ts\x18\x06 \x01(\x04R\vowedSinceTs\"\xe0\x05\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +
