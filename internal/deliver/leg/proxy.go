@@ -16,7 +16,12 @@ import (
 // A reader may come to a puller only because it is near. That puller serves the leg from its second copy if it can.
 // Otherwise it is a proxy: it reads the same leg at the origin, which is the slice's owner, and passes each message on unchanged.
 
-const originInterval = time.Second
+const (
+	originInterval = time.Second
+	// A proxy ends its own leg once its reader has taken nothing for readerPatience. Flow control hardly sees
+	// copies from a dictionary, so the origin would go on sending, and the proxy would keep those messages.
+	readerPatience = 5 * time.Second
+)
 
 var errNewOrigin = status.Error(codes.Unavailable, "the leg is now better served another way")
 
@@ -96,9 +101,12 @@ func (l *leg) chooseOrigin(ctx context.Context) (string, error) {
 
 func (l *leg) proxy(ctx context.Context, origin string) error {
 	l.heartbeat.Stop()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	return originFailed(origin, l.service.config.Zone.Read(ctx, origin, l.request, func(message *pullerv1.ReadResponse) error {
 		l.guard.Sending(message, l.wire.bytes(len(message.Changes)))
 		l.sent.Store(new(l.progress().After(message)))
+		defer time.AfterFunc(readerPatience, cancel).Stop()
 		return l.out.send(message)
 	}))
 }
