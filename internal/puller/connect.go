@@ -86,7 +86,7 @@ func (p *Puller) storeConfig() tikv.Config {
 	config := &p.config
 	return tikv.Config{
 		PD: config.PD, TLS: config.StoreTLS, ResourceGroup: config.ResourceGroup, AllowedReleases: config.AllowedReleases, Zone: config.Zone,
-		Dial: p.dialNode, Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
+		Dial: p.sockets.Dial, DialFar: p.dialFar, Room: duplex.NewRoom(p.bufferShare(feedShare)/2, memory.Sweeper(p.HeapBytes())),
 	}
 }
 

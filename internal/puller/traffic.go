@@ -33,11 +33,8 @@ type traffic struct {
 	spareCPU atomic.Bool
 }
 
-func (p *Puller) dialNode(ctx context.Context, address string) (net.Conn, error) {
-	if p.store.IsFar(address) {
-		return p.sockets.DialCounted(ctx, address, &p.traffic.store)
-	}
-	return p.sockets.Dial(ctx, address)
+func (p *Puller) dialFar(ctx context.Context, address string) (net.Conn, error) {
+	return p.sockets.DialCounted(ctx, address, &p.traffic.store)
 }
 
 func (p *Puller) countChanges(encoded ...[]byte) {

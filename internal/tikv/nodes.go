@@ -174,7 +174,7 @@ func (s *Store) pageConn(ctx context.Context, node uint64) (*unary.Conn, error) 
 }
 
 func (s *Store) dialPages(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := s.config.Dial(ctx, address)
+	conn, err := s.dialNode(ctx, address)
 	if err == nil {
 		limitRetransmission(conn)
 		conn, _, err = s.credentials.ClientHandshake(ctx, address, rawconn.Wrap(conn))
@@ -198,7 +198,7 @@ func (s *Store) readConn(ctx context.Context, node uint64) (*grpc.ClientConn, er
 
 func (s *Store) dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
-		Reconnect, grpc.WithContextDialer(s.config.Dial),
+		Reconnect, grpc.WithContextDialer(s.dialNode),
 		grpc.WithTransportCredentials(s.credentials),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: silenceTimeout}),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(readsInFlightBytes),

@@ -70,8 +70,8 @@ type Config struct {
 	AllowedReleases []string
 	// Zone, if set, is the caller's.
 	Zone string
-	// Dial, if set, makes the connections to storage nodes.
-	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Dial, if set, makes the connections to storage nodes, and DialFar those to the ones outside Zone.
+	Dial, DialFar func(ctx context.Context, address string) (net.Conn, error)
 	// Room, if set, bounds the large messages that all feeds hold at once.
 	Room *duplex.Room
 }

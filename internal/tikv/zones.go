@@ -2,6 +2,7 @@ package tikv
 
 import (
 	"context"
+	"net"
 	"path"
 	"slices"
 
@@ -61,15 +62,14 @@ func (s *Store) isFar(node Node) bool {
 	return s.config.Zone != "" && node.Zone != "" && node.Zone != s.config.Zone
 }
 
-// IsFar reports whether the node at address is known to be outside the caller's zone.
-func (s *Store) IsFar(address string) bool {
+func (s *Store) dialNode(ctx context.Context, address string) (net.Conn, error) {
 	for _, node := range *s.zones.Load() {
-		if node.Address == address {
-			return s.isFar(node)
+		if node.Address == address && s.isFar(node) && s.config.DialFar != nil {
+			return s.config.DialFar(ctx, address)
 		}
 	}
-	return false
+	return s.config.Dial(ctx, address)
 }
 
-// FarPageBytes sums the replies that ReadPage has had from such nodes.
+// FarPageBytes sums the replies that ReadPage has had from nodes in other zones.
 func (s *Store) FarPageBytes() int64 { return s.farPageBytes.Load() }
