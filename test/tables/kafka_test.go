@@ -74,6 +74,7 @@ func TestTopicsEqualMySQLAfterRandomSQLAndFailures(t *testing.T) {
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
 	k.create(s, "each", "{table}?replaced-key=broadcast")
 	k.create(s, "one", "topic?replaced-key=broadcast")
+	k.create(s, "hashed", "{table}?replaced-key=broadcast&partition=index-value&matcher.1=*.u&partition.1=table")
 	for i := 1; i <= *statements && !t.Failed(); i++ {
 		statement := expand("{statement}", random)
 		_, err := s.conn.ExecContext(t.Context(), statement)
@@ -84,7 +85,7 @@ func TestTopicsEqualMySQLAfterRandomSQLAndFailures(t *testing.T) {
 			k.fake.Fault(kfake.Fault{Keys: []kmsg.Key{[]kmsg.Key{kmsg.Produce, kmsg.EndTxn}[random.IntN(2)]}, Err: kerr.InvalidTxnState, Count: 1})
 		}
 		if i%betweenComparisons == 0 {
-			k.mustEqual(s, "each", "one")
+			k.mustEqual(s, "each", "one", "hashed")
 		}
 	}
 }

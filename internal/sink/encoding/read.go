@@ -1,7 +1,10 @@
 package encoding
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -82,4 +85,37 @@ func (r *KeyReader) Readings(recordKey []byte) (all [][]byte) {
 		}
 	}
 	return all
+}
+
+// KeyForm returns a digest of the key of a table's record, without its columns' values. Topics' registers store it.
+func KeyForm(key []byte) string {
+	var outer map[string]any
+	_ = json.Unmarshal(key, &outer) // A sink has written it.
+	columns := outer
+	for _, wrapper := range []string{"payload", "key"} {
+		if inner, wrapped := outer[wrapper].(map[string]any); wrapped {
+			columns = inner
+		}
+	}
+	for name := range columns {
+		if name != "__dbz__physicalTableIdentifier" {
+			columns[name] = nil
+		}
+	}
+	return fmt.Sprintf("%.12x", sha256.Sum256(marshal(outer)))
+}
+
+// HasDecimal reports whether a key's schema has Kafka Connect's type of that name.
+func HasDecimal(key []byte) bool { return bytes.Contains(key, []byte(`"name":"`+connectDecimal+`"`)) }
+
+// TableIn returns the names in a record's value, in canal-json or Debezium. A tombstone has none.
+func TableIn(value []byte) (database, table string) {
+	type envelope struct{ Source struct{ DB, Table string } }
+	var v struct {
+		Database, Table string
+		envelope
+		Payload envelope
+	}
+	_ = json.Unmarshal(value, &v)
+	return v.Database + v.Source.DB + v.Payload.Source.DB, v.Table + v.Source.Table + v.Payload.Source.Table
 }

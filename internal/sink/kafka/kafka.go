@@ -229,20 +229,8 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	if err == nil && part.Tables {
 		return newTableWriter(w), nil
 	}
-	if err == nil && part.Identity.Partitions == 0 && w.allPartitions > 1 {
-		err = w.withTimeout(func() (err error) {
-			w.identity.Partitions, err = w.findSpread(w.allPartitions)
-			return err
-		})
-	}
-	if err == nil && part.Identity.Place == "" {
-		err = w.withTimeout(func() (err error) {
-			if err := w.checkNoRivals(); err != nil {
-				return err
-			}
-			w.identity.RecordKeys, err = w.findRecordKeys()
-			return err
-		})
+	if err == nil && (part.Identity.Place == "" || part.Identity.Partitions == 0 && w.allPartitions > 1) {
+		err = w.withTimeout(func() error { return w.adoptTopic(scope.Skipped) })
 	}
 	if err != nil {
 		w.Close()
@@ -250,6 +238,29 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	w.records.encoder.SetRecordKeys(w.identity.RecordKeys)
 	return w, nil
+}
+
+// adoptTopic learns how a topic of keys has been written, and whether the sink may go on there. skipped is its Scope's.
+func (w *writer) adoptTopic(skipped bool) error {
+	r, err := w.openReader(&w.description)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	if w.part.Identity.Partitions == 0 && w.allPartitions > 1 {
+		w.identity.Partitions, err = findSpread(r)
+	}
+	if err != nil || w.part.Identity.Place != "" {
+		return err
+	}
+	followed, others, err := w.part.Followed(w.ctx)
+	if err == nil && skipped && !w.eventsOnly { // No snapshot's clear will find them.
+		err = w.progress.Rivals.finish(r, w.newRivals(followed, others))
+	}
+	if err == nil {
+		w.identity.RecordKeys, err = w.findRecordKeys(r, followed, skipped)
+	}
+	return err
 }
 
 // connection returns the options that reach the brokers, but for their addresses, and the dialer that is among them.

@@ -14,19 +14,12 @@ const spreadFetches = 64
 
 // findSpread returns the number of partitions by which the topic's rows were hashed, for a sink that is new to it. The topic may
 // have grown since, and a key must stay where its rows are. If the rows allow several numbers it takes the highest, and if none, all.
-func (w *writer) findSpread(all int) (int, error) {
-	r, err := w.openReader(&w.description)
-	if err != nil {
-		return 0, err
-	}
-	defer r.close()
-	var possible []int
-	for count := all; count > 0; count-- {
-		possible = append(possible, count)
-	}
-	java, seen := javaPartitioner(w.topic), map[string]bool{}
+func findSpread(r *reader) (int, error) {
+	all := len(r.ends)
+	possible := countsUpTo(all)
+	java, seen := javaPartitioner(r.topic.name), map[string]bool{}
 	for partition, next := range r.starts {
-		if len(possible) == 0 || possible[0] == all && len(seen) >= convincingKeys {
+		if len(possible) == 0 || slices.Max(possible) == all && len(seen) >= convincingKeys {
 			break
 		}
 		enough := len(seen) + convincingKeys
@@ -49,7 +42,14 @@ func (w *writer) findSpread(all int) (int, error) {
 	if len(possible) == 0 {
 		return all, nil
 	}
-	return possible[0], nil
+	return slices.Max(possible), nil
+}
+
+func countsUpTo(most int) (counts []int) {
+	for count := range most {
+		counts = append(counts, count+1)
+	}
+	return counts
 }
 
 func javaPartitioner(topic string) kgo.TopicPartitioner {

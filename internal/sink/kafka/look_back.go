@@ -1,11 +1,6 @@
 package kafka
 
 import (
-	"bytes"
-	"cmp"
-	"crypto/sha256"
-	"encoding/json"
-	"fmt"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -78,17 +73,14 @@ func (p *pastKeys) note(record *kgo.Record, partition int) {
 	if !h.isChange() || h.writtenAs == nil {
 		return
 	}
-	name := keyForm(record.Key)
+	name := encoding.KeyForm(record.Key)
 	form := p.byForm[name]
 	if form == nil {
-		form = new(pastForm)
-		for count := range p.partitions {
-			form.counts = append(form.counts, count+1)
-		}
-		p.byForm[name], p.decimals = form, p.decimals || bytes.Contains(record.Key, []byte(`"name":"org.apache.kafka.connect.data.Decimal"`))
+		form = &pastForm{counts: countsUpTo(p.partitions)}
+		p.byForm[name], p.decimals = form, p.decimals || encoding.HasDecimal(record.Key)
 	}
 	if form.Table == "" {
-		form.Name = nameIn(record.Value)
+		form.Database, form.Table = encoding.TableIn(record.Value)
 	}
 	form.counts = slices.DeleteFunc(form.counts, func(count int) bool { return p.java.Partition(record, count) != partition })
 	p.used, p.firstFormat = max(p.used, partition+1), p.firstFormat || h.store == nil
@@ -138,38 +130,7 @@ func (p *pastKeys) spreads(topic topicEntry) map[addressed.Name]spread {
 	return all
 }
 
-// keyForm returns a digest of a record's key without its columns' values.
-func keyForm(key []byte) string {
-	var outer map[string]any
-	_ = json.Unmarshal(key, &outer) // The sink has written it.
-	columns := outer
-	for _, wrapper := range []string{"payload", "key"} {
-		if inner, wrapped := outer[wrapper].(map[string]any); wrapped {
-			columns = inner
-		}
-	}
-	for name := range columns {
-		if name != "__dbz__physicalTableIdentifier" {
-			columns[name] = nil
-		}
-	}
-	bare, _ := json.Marshal(outer)
-	return fmt.Sprintf("%.12x", sha256.Sum256(bare))
-}
-
 func (t *table) keyForm(protocol encoding.Protocol) string {
 	anyRow := append([]byte(row.Range(t.Id).Start), make([]byte, 8)...)
-	return keyForm(protocol.Table(t.Table.Table).AppendKey(nil, anyRow, make([]row.Value, len(t.Columns))))
-}
-
-// nameIn returns the table of a record's value, in either protocol.
-func nameIn(value []byte) addressed.Name {
-	type envelope struct{ Source struct{ DB, Table string } }
-	var v struct {
-		addressed.Name
-		envelope
-		Payload envelope
-	}
-	_ = json.Unmarshal(value, &v) // A tombstone has none.
-	return cmp.Or(v.Name, addressed.Name{Database: v.Source.DB, Table: v.Source.Table}, addressed.Name{Database: v.Payload.Source.DB, Table: v.Payload.Source.Table})
+	return encoding.KeyForm(protocol.Table(t.Table.Table).AppendKey(nil, anyRow, make([]row.Value, len(t.Columns))))
 }

@@ -26,28 +26,15 @@ type keySearch struct {
 }
 
 // findRecordKeys reads the whole topic only if that has no row of the subscription's keys, or if no clear will delete those under other names.
-func (w *writer) findRecordKeys() (destination.RecordKeys, error) {
+func (w *writer) findRecordKeys(r *reader, followed keys.Set, unscanned bool) (_ destination.RecordKeys, err error) {
 	fresh := destination.RecordKeys{Spaced: w.encoding.Debezium && w.encoding.Keys == encoding.JSON}
 	if !w.encoding.Schemas && !fresh.Spaced {
 		return fresh, nil
 	}
-	followed, _, err := w.part.Followed(w.ctx)
-	if err != nil {
-		return fresh, err
-	}
-	scope, err := w.part.Scope()
-	if err != nil {
-		return fresh, err
-	}
-	if w.encoding.Schemas && scope.Skipped {
+	if w.encoding.Schemas && unscanned {
 		fresh.SchemaName, err = w.findOneName(followed, "")
 		return fresh, err
 	}
-	r, err := w.openReader(&w.description)
-	if err != nil {
-		return fresh, err
-	}
-	defer r.close()
 	s := &w.keySearch
 	if s.place != w.identity.Place {
 		*s = keySearch{place: w.identity.Place, judge: &keyJudge{encoder: encoding.New(w.encoding, w.part.Source), latest: fresh}}

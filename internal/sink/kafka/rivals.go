@@ -44,23 +44,6 @@ func (r rivals) include(recordKey []byte, h headers) bool {
 	return slices.ContainsFunc(readings, in(r.followed)) && !slices.ContainsFunc(readings, in(r.others))
 }
 
-// checkNoRivals is for a sink that is new to a topic, and has no snapshot whose clear would find them.
-func (w *writer) checkNoRivals() error {
-	if scope, err := w.part.Scope(); err != nil || !scope.Skipped || w.eventsOnly {
-		return err
-	}
-	followed, others, err := w.part.Followed(w.ctx)
-	if err != nil {
-		return err
-	}
-	r, err := w.openReader(&w.description)
-	if err != nil {
-		return err
-	}
-	defer r.close()
-	return w.progress.Rivals.finish(r, w.newRivals(followed, others))
-}
-
 func (r rivals) note(record *kgo.Record) {
 	switch h, tally := readHeaders(record), r.progress.Rivals.Pass.tally; {
 	case !h.isChange():
