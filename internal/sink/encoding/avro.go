@@ -7,6 +7,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -98,6 +99,19 @@ func (a avro) Table(table *fairfeedv1.Table) Table {
 		t.keySchema.Fields = []avroField{{Name: "_tidb_rowid", Type: "long"}, {Name: "_tidb_tid", Type: "long"}}
 	}
 	return t
+}
+
+// checkNames fails if two fields have one name, since some readers would keep only the last.
+func (t *avroTable) checkNames() error {
+	places := map[string]int{}
+	for place, field := range t.valueSchema.Fields {
+		if first, taken := places[field.Name]; taken {
+			return destination.Permanentf("Avro's names have only ASCII letters, digits and '_', so column %q of table %s would share the name %s with another field; "+
+				"leave one out with `change --columns`, or use another protocol", t.columns[first].Name, t.valueSchema.Name, field.Name)
+		}
+		places[field.Name] = place
+	}
+	return nil
 }
 
 func (t *avroTable) AppendKey(dst, storeKey []byte, values []row.Value) []byte {

@@ -74,6 +74,9 @@ func (r *Registry) Register(ctx context.Context, env destination.Environment, to
 	if !isAvro {
 		return nil
 	}
+	if err := t.checkNames(); err != nil {
+		return err
+	}
 	return r.call(env, func(client *sr.Client) (err error) {
 		subject := strings.ReplaceAll(topic, ".", "_")
 		if t.keyID, err = register(ctx, client, subject+"-key", t.keySchema); err == nil {

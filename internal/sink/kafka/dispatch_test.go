@@ -153,6 +153,17 @@ func TestAnIncompatibleSchemaStopsTheSinkBeforeItDeletesAnything(t *testing.T) {
 	}
 }
 
+func TestAvroRefusesTwoFieldsOfOneName(t *testing.T) {
+	f, registry := newFixture(t), kafkaserver.StartRegistry(t, "")
+	for i, names := range [][2]string{{"größe", "grüße"}, {"id", "_tidb_op"}} {
+		table := newDefinition(5, "t")
+		table.Columns[0].Name, table.Columns[1].Name, table.Indexes = names[0], names[1], nil
+		w := f.openTables(fmt.Sprint(i, "{table}?protocol=avro&enable-tidb-extension=true&schema-registry=", registry.URL))
+		must(t, w.list(table))
+		sinktest.Stops(t, w.deliver(edit(5, 1, "", "1=a")), "would share the name")
+	}
+}
+
 func TestAvroRefusesTwoTablesInOneTopic(t *testing.T) {
 	w := newFixture(t).openTables("{table}?protocol=avro&schema-registry=" + kafkaserver.StartRegistry(t, "").URL)
 	sinktest.Stops(t, w.list(newDefinition(5, "用户"), newDefinition(6, "订单")), "a topic takes one table")

@@ -53,7 +53,7 @@ func (w *tableWriter) checkOneTableEach(ids []int64) error {
 	for _, t := range w.tables.ByID {
 		if other, taken := names[t.topic]; taken && other != t.FullName() {
 			return destination.Permanentf("with Avro a topic takes one table, and %s would take %q.%q and %q.%q; "+
-				"put {schema} and {table} in the topic, or give one of them a dispatcher", t.topic, other.Database, other.Table, t.Database, t.Name)
+				"the topic needs {schema} and {table}, and if their names differ only in what a topic cannot have, one needs a dispatcher or a --route", t.topic, other.Database, other.Table, t.Database, t.Name)
 		}
 		names[t.topic] = t.FullName()
 	}
