@@ -148,8 +148,9 @@ func New(config Config) *Host {
 	capacity := int(min((config.MemoryBytes+partBytes-1)/partBytes, maxCapacity))
 	return &Host{
 		Config: config, roster: roster.New(config.Etcd, config.Self, capacity, config.Logger), changed: wait.NewSignal(),
-		capacity: capacity, pool: budget.New(int64(capacity) * pooledBytes), comparisons: comparisons{room: capacity},
-		written: throughput.NewCounter(config.Metrics, "sink_changes_total", "Changes and snapshot rows that this process's sinks have made durable."),
+		capacity: capacity, pool: budget.New(config.MemoryBytes - int64(capacity)*(partBytes-pooledBytes)),
+		comparisons: comparisons{room: capacity},
+		written:     throughput.NewCounter(config.Metrics, "sink_changes_total", "Changes and snapshot rows that this process's sinks have made durable."),
 		refused: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "fairfeed_sink_refused_rows_total", Help: "Refused rows that this process's sinks have left out, as dead letters or on request.",
 		}),

@@ -42,7 +42,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Memory
 
 - [Rows that are large for its limit take a puller past it](large-rows-pass-small-memory-limit.md) (partly fixed)
-- [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md) (partly fixed)
 
 ### Exports, imports and etcd
 
@@ -208,6 +207,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Large requests were not counted beside a small call, or when compressed](large-requests-pass-memory-limit.md)
 - [One large row was copied for every consumer at once](large-row-times-plain-consumers.md)
 - [A puller loaded subscriptions that were too large for it](ranges-pass-smaller-pullers-limit.md)
+- [A sink's parts take more memory than is set aside for them](sink-parts-pass-their-memory.md)
 - [Limits under 128 MiB were accepted and not kept](small-memory-limit-not-kept.md)
 - [The project's own test of the memory limit now and then passed it](stalled-readers-pass-memory-limit.md)
 - [Reading a compressed topic back took a puller to over twice its memory limit](sweep-passes-memory-limit.md)

@@ -70,3 +70,5 @@ This part is fixed. `TestMemoryLimitHoldsWhenLargeRowsGoToManyConsumers` failed 
 Now a large message also waits for a collection before it is encoded, and a closed connection keeps its budget until its requests have ended. The same three copies peaked at 211 to 220 MiB, which is the runtime's own limit and the code, and took as long as before.
 
 **Tests** `memory.TestALargeMessageIsEncodedOnlyAfterASweepThatItNeeds`, `TestLargeClaimsGoOneAtATimeInACrowdedHeap` and `TestAClosedConnectionKeepsItsBudgetWhileJSONIsMadeForIt`.
+
+**Sinks too** Three parts that write rows of 1 MB as Parquet took a process of 128 MiB [to 145](sink-parts-pass-their-memory.md). Each stage of each part lets one such row in.

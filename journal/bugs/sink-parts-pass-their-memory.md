@@ -23,6 +23,16 @@ A first fix let groups of large rows grow to 16 MiB, and their bounds to 8. Thes
 - Turning the bounds off makes Spark skip every page. They cannot be cut short: the library's limit is only for the page index, and it shows a group's bounds only once the file has ended.
 - A column type of our own could shorten them, but the library marks every bound as exact, and a reader may answer `max()` from that. It was not built.
 
-**Open** Rows of 1 MB still pass the limit in Parquet, which copies each page's bounds whole. In NDJSON they peaked at 114 and 124 MiB. Three PostgreSQL parts were once seen at 134, which was not looked into.
+**Second fix** The library now leaves a column's index out when it has no bounds, so Spark skips nothing. Columns that may be long (`TEXT`, `BLOB`, `JSON`, strings of over 1,024, raw values) have none, and a file no longer ends for its bounds.
+The pool for waiting rows is what the share has left after each part's fixed 16 MiB, so rounding the parts up no longer adds to it. A part has the memory for one large file's encoder, and not three.
 
-**Tests** `files.TestARowGroupFitsBesideAPartsOtherBuffers`, `TestAFileOfLargeRowsKeepsFewGroupsBounds` and `TestAParquetFileOfLargeRowsFitsInAPartsMemory`. `TestALargeValueIsNotCopiedIntoBounds` is expected to fail.
+| Peak MiB at a limit of 128, three parts, on a loaded machine | Before | After |
+|---|---|---|
+| Tables, rows of 200 bytes | 128 | 112, 113, 111 |
+| Tables, rows of 60 KB | 147 | 112, 126, 107 |
+| Keys, rows of 1 MB | 203, 187, 176, 195 | 145, 128, 145; earlier steps gave 104 to 132 |
+
+The pool alone, which was expected to close this, did not: with it the tables still peaked at 123 to 141. Files of 1 MB rows are 30% smaller.
+Those rows can still pass the limit, which is now part of [large rows](large-rows-pass-small-memory-limit.md). Three PostgreSQL parts were once seen at 134, which was not looked into.
+
+**Tests** `files.TestARowGroupFitsBesideAPartsOtherBuffers`, `TestALargeValueIsNotCopiedIntoBounds` and `TestSparkSkipsNoPageOfAColumnWithoutBounds`.

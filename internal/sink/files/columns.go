@@ -16,6 +16,7 @@ import (
 const (
 	// A decimal of up to so many digits fits in 64 bits, and in 128. Readers know no wider ones.
 	digitsIn64Bits, digitsIn128Bits = 18, 38
+	longestBound                    = 1024
 	secondsInADay                   = 24 * 60 * 60
 )
 
@@ -59,6 +60,16 @@ func typeOf(c *fairfeedv1.Column, kind row.Kind) columnType {
 		}}
 	}
 	return textType
+}
+
+// IsLong reports whether a column's values may be too long for a file to list the least and the greatest.
+func IsLong(c *fairfeedv1.Column) bool {
+	switch c.Type {
+	case fairfeedv1.Column_CHAR, fairfeedv1.Column_VARCHAR, fairfeedv1.Column_BINARY, fairfeedv1.Column_VARBINARY:
+		return c.GetLength() > longestBound
+	}
+	kind, _ := row.Describe(c)
+	return kind == row.Text || kind == row.Binary || kind == row.JSON || kind == row.Vector
 }
 
 var textType = columnType{"VARCHAR", parquet.String(), toText}

@@ -15,7 +15,8 @@ import (
 // still in the processor's cache. Every other table's file is written in one go.
 
 const (
-	// A part has the memory for ownEncoders. Each further one takes encoderBytes from the pool, up to pooledEncoders.
+	// A part has the memory for ownEncoders of small piles, or for one of a large pile.
+	// Each further one takes encoderBytes from the pool, up to pooledEncoders.
 	ownEncoders, pooledEncoders = 3, 16
 	encoderBytes                = 8 << 20
 	// busyBytes is the pile that makes a table a busy one.
@@ -66,8 +67,7 @@ func (t *tableWriter) endFiles(ids ...int64) {
 		if e == nil && pile != nil {
 			giveBack := t.takePooled()
 			if giveBack == nil {
-				t.slots.own <- struct{}{}
-				giveBack = func() { <-t.slots.own }
+				giveBack = t.takeOwn(pile.Bytes)
 			}
 			e = t.startEncoder(id, pile.Bytes, giveBack)
 		}
@@ -77,6 +77,19 @@ func (t *tableWriter) endFiles(ids ...int64) {
 		if e != nil {
 			close(e.piles)
 			delete(t.open, id)
+		}
+	}
+}
+
+// takeOwn waits until the part's own memory is enough for a pile's encoder.
+func (t *tableWriter) takeOwn(pileBytes int) (giveBack func()) {
+	slots := min(1+pileBytes/busyBytes, ownEncoders)
+	for range slots {
+		t.slots.own <- struct{}{}
+	}
+	return func() {
+		for range slots {
+			<-t.slots.own
 		}
 	}
 }

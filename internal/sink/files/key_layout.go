@@ -49,6 +49,8 @@ func (l *keyLayout) columns() parquet.Node {
 	}
 }
 
+func (*keyLayout) isLong(column int) bool { return column == previousColumn || column == valueColumn }
+
 func leaf(format encoding.Format) parquet.Node {
 	switch format {
 	case encoding.Bytes:

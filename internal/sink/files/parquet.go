@@ -16,8 +16,6 @@ const (
 	runRows = 512
 	// A row group is held until it is whole.
 	maxGroupBytes = 4 << 20
-	// Its least and greatest values are held until the file ends, and the library cannot cut them short. So maxBoundsBytes of those end it.
-	maxBoundsBytes = 2 << 20
 	// The columns share allPagesBytes for the pages that they are filling.
 	leastPageBytes, allPagesBytes = 1 << 10, 1536 << 10
 )
@@ -25,6 +23,9 @@ const (
 // layout turns changes into the rows of a file.
 type layout interface {
 	columns() parquet.Node
+	// isLong reports whether a column's values may be too long for bounds. The library holds
+	// each page's least and greatest value until the file ends, and cannot cut them short.
+	isLong(column int) bool
 	// add appends a value to each column of run, unless it fails. They are valid until release, and may point into c.
 	add(run [][]parquet.Value, c *change.Change) (rowBytes int, _ error)
 	release()
@@ -38,9 +39,7 @@ type parquetWriter struct {
 
 	run [][]parquet.Value
 	// These count the rows' bytes before compression.
-	runBytes, groupBytes, largestRowBytes int
-	// boundsBytes is about what the finished row groups' least and greatest values take.
-	boundsBytes int
+	runBytes, groupBytes int
 }
 
 type countingWriter struct {
@@ -66,21 +65,21 @@ func newLayoutWriter(l layout, codec compress.Codec, expectedBytes int) *parquet
 		// Spark 3 cannot read the library's default encoding for bytes.
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain),
 	}
-	// Page bounds must stay. SkipPageBounds still writes an index, with empty bounds, and Spark then skips every page.
-	for _, column := range columns {
-		options = append(options, parquet.SkipPageStatistics(column...))
+	for i, column := range columns {
+		if options = append(options, parquet.SkipPageStatistics(column...)); l.isLong(i) {
+			options = append(options, parquet.SkipPageBounds(column...))
+		}
 	}
 	w.writer = parquet.NewGenericWriter[any](&w.out, options...)
 	return w
 }
 
 func (w *parquetWriter) begin(out io.Writer) {
-	w.out, w.boundsBytes = countingWriter{Writer: out}, 0
+	w.out = countingWriter{Writer: out}
 	w.writer.Reset(&w.out)
 }
 
 func (w *parquetWriter) setTime(time.Time) {}
-func (w *parquetWriter) full() bool        { return w.boundsBytes >= maxBoundsBytes }
 func (w *parquetWriter) size() int64       { return w.out.written + int64(w.groupBytes+w.runBytes) }
 
 func (w *parquetWriter) write(c *change.Change) error {
@@ -88,8 +87,7 @@ func (w *parquetWriter) write(c *change.Change) error {
 	if err != nil {
 		return misfitError{err}
 	}
-	w.runBytes, w.largestRowBytes = w.runBytes+rowBytes, max(w.largestRowBytes, rowBytes)
-	if len(w.run[0]) < runRows && w.runBytes < writeBytes {
+	if w.runBytes += rowBytes; len(w.run[0]) < runRows && w.runBytes < writeBytes {
 		return nil
 	}
 	return w.settle()
@@ -99,8 +97,7 @@ func (w *parquetWriter) settle() error {
 	if err := w.endRun(); err != nil || w.groupBytes < maxGroupBytes {
 		return err
 	}
-	w.boundsBytes += 2 * w.largestRowBytes
-	w.groupBytes, w.largestRowBytes = 0, 0
+	w.groupBytes = 0
 	return w.writer.Flush()
 }
 
@@ -131,6 +128,6 @@ func (w *parquetWriter) end() error {
 	if err := w.endRun(); err != nil {
 		return err
 	}
-	w.groupBytes, w.largestRowBytes = 0, 0
+	w.groupBytes = 0
 	return w.writer.Close()
 }

@@ -3,7 +3,6 @@ package files
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -80,9 +78,7 @@ func TestAParquetFileOfLargeRowsFitsInAPartsMemory(t *testing.T) {
 }
 
 func TestALargeValueIsNotCopiedIntoBounds(t *testing.T) {
-	var wrong error
 	if kept := parquetFixture(t, "").largestFooter(1, 1<<20); kept > 1<<20 {
-		wrong = fmt.Errorf("the bounds of one row take %d MiB", kept>>20)
+		t.Errorf("the bounds of one row take %d MiB", kept>>20)
 	}
-	testtool.KnownIssue(t, "sink-parts-pass-their-memory", wrong)
 }

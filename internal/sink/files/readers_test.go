@@ -51,6 +51,9 @@ func TestAPagesBoundsHoldForBytesThatCannotBeRoundedUp(t *testing.T) {
 	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
 	must(t, err)
 	for _, column := range []int{keyColumn, valueColumn, previousColumn} {
+		if column != keyColumn && file.Metadata().RowGroups[0].Columns[column].ColumnIndexOffset == 0 {
+			continue // With no index at all, no page is skipped.
+		}
 		if index := file.ColumnIndexes()[column]; bytes.Compare(index.MinValues[0], ones) > 0 || bytes.Compare(index.MaxValues[0], ones) < 0 {
 			t.Errorf("column %d is said to lie between %x and %x", column, index.MinValues[0], index.MaxValues[0])
 		}

@@ -24,8 +24,6 @@ type rowWriter interface {
 	write(*change.Change) error
 	// size is an estimate until the file's end, and then exact.
 	size() int64
-	// full says that the file must end, whatever its size.
-	full() bool
 	end() error
 	// settle lets go of the bytes of the changes so far.
 	settle() error
@@ -45,7 +43,6 @@ type lineWriter struct {
 func (w *lineWriter) begin(out io.Writer)   { w.out, w.written = out, 0 }
 func (w *lineWriter) setTime(now time.Time) { w.encoder.SetTime(now) }
 func (w *lineWriter) size() int64           { return w.written + int64(len(w.buffer)) }
-func (w *lineWriter) full() bool            { return false }
 func (w *lineWriter) settle() error         { return nil }
 func (w *lineWriter) end() error            { return w.flush() }
 

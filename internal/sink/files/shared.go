@@ -114,12 +114,15 @@ type Column struct {
 	ID   int
 	Name string
 	Node parquet.Node
+	// Long is as IsLong.
+	Long bool
 }
 
 // RowWriter writes rows that are Parquet's values already. It belongs to one goroutine.
 type RowWriter struct {
 	writer *parquetWriter
 	group  orderedGroup
+	fields []Column
 	// levels has each column's level of definition for a value.
 	levels []int
 	row    []parquet.Value
@@ -128,7 +131,7 @@ type RowWriter struct {
 
 // NewRowWriter begins a file, with pages of about pageBytes.
 func NewRowWriter(out io.Writer, columns []Column, compression string, pageBytes int) *RowWriter {
-	w := &RowWriter{group: orderedGroup{parquet.Group{}, map[string]int{}}, levels: make([]int, len(columns))}
+	w := &RowWriter{group: orderedGroup{parquet.Group{}, map[string]int{}}, fields: columns, levels: make([]int, len(columns))}
 	for i, c := range columns {
 		if w.group.add(c.Name, c.ID, c.Node); c.Node.Optional() {
 			w.levels[i] = 1
@@ -148,14 +151,12 @@ func (w *RowWriter) Write(values []parquet.Value) error {
 // Size is the file's, or before End an estimate.
 func (w *RowWriter) Size() int64 { return w.writer.size() }
 
-// Full says that the file should end here, whatever its size.
-func (w *RowWriter) Full() bool { return w.writer.full() }
-
 // End writes the footer.
 func (w *RowWriter) End() error { return w.writer.end() }
 
-func (w *RowWriter) columns() parquet.Node { return w.group }
-func (w *RowWriter) release()              { w.space = w.space[:0] }
+func (w *RowWriter) columns() parquet.Node  { return w.group }
+func (w *RowWriter) isLong(column int) bool { return w.fields[column].Long }
+func (w *RowWriter) release()               { w.space = w.space[:0] }
 
 func (w *RowWriter) add(run [][]parquet.Value, _ *change.Change) (rowBytes int, _ error) {
 	before := len(w.space)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -40,4 +41,17 @@ func (f fixture) spark(script string) (string, error) {
 	spark.Dir, spark.Env = t.TempDir(), append(os.Environ(), "SPARK_LOCAL_IP=127.0.0.1", "PYTHONDONTWRITEBYTECODE=1")
 	output, err := spark.CombinedOutput()
 	return string(output), err
+}
+
+func TestSparkSkipsNoPageOfAColumnWithoutBounds(t *testing.T) {
+	t.Parallel()
+	f := parquetFixture(t, "")
+	w := f.openTables(tablesPart(t, 1, 1<<30), sinktest.Table(1, "t"))
+	for id := range int64(50_000) {
+		must(t, w.writeRows(sinktest.Row(1, id, strconv.FormatInt(id, 10), 2)))
+	}
+	must(t, w.Flush(whole))
+	if output, err := f.spark("filter_files.py"); err != nil || !strings.Contains(output, "counts [1, 50000, 2]") {
+		t.Errorf("Spark ended with %v, and printed:\n%s", err, output[max(0, len(output)-3000):])
+	}
 }

@@ -81,6 +81,13 @@ func (l *tableLayout) columns() parquet.Node {
 	return group
 }
 
+func (l *tableLayout) isLong(column int) bool {
+	if own := column - len(l.types); own >= 0 {
+		return ownColumns[own].node.Optional() // Those have the JSON of any values.
+	}
+	return IsLong(l.table.Columns[column])
+}
+
 // storedName keeps a table's columns apart from ownColumns, and from each other.
 func storedName(name string) string {
 	if strings.HasPrefix(strings.ToLower(name), "_fairfeed_") {

@@ -65,7 +65,7 @@ func (w *cutter) write(c *change.Change) error {
 }
 
 func (w *cutter) rollIfFull() error {
-	if w.rows.size() < w.currentLimit && !w.rows.full() && !w.current.Full() {
+	if w.rows.size() < w.currentLimit && !w.current.Full() {
 		return nil
 	}
 	return w.roll()

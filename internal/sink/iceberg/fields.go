@@ -16,7 +16,7 @@ import (
 var (
 	keyColumn = files.Column{ID: 1, Name: "_fairfeed_key", Node: parquet.Leaf(parquet.ByteArrayType)}
 	// exactColumn has, as a JSON object, the values that their columns' types cannot hold.
-	exactColumn = files.Column{ID: 2, Name: "_fairfeed_exact", Node: parquet.Optional(parquet.String())}
+	exactColumn = files.Column{ID: 2, Name: "_fairfeed_exact", Node: parquet.Optional(parquet.String()), Long: true}
 	keyField    = schemaField{keyColumn.ID, keyColumn.Name, "binary", true}
 )
 
@@ -93,7 +93,7 @@ func (l layout) schema() (s tableSchema) {
 func (l layout) columns(definition *fairfeedv1.Table) (all []files.Column) {
 	for i, f := range l.Fields {
 		_, node, _ := typeOf(definition.Columns[i])
-		all = append(all, files.Column{ID: f.ID, Name: f.Name, Node: parquet.Optional(node)})
+		all = append(all, files.Column{ID: f.ID, Name: f.Name, Node: parquet.Optional(node), Long: files.IsLong(definition.Columns[i])})
 	}
 	return append(all, exactColumn, keyColumn)
 }

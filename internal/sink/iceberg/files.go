@@ -136,7 +136,7 @@ func (c *cutter) write(values ...parquet.Value) error {
 	if err := c.rows.Write(values); err != nil || c.content != contentData {
 		return err
 	}
-	if f.isFull = c.rows.Size() >= c.maxBytes || c.rows.Full(); f.isFull || c.upload.Full() {
+	if f.isFull = c.rows.Size() >= c.maxBytes; f.isFull || c.upload.Full() {
 		return c.end(nil)
 	}
 	return nil
