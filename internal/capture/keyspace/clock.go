@@ -37,6 +37,33 @@ func (t *Table[E]) CountByClock(set keys.Set) (counts []uint64, others []E) {
 	return counts, others
 }
 
+// below is overlapping for the leaves with an entry that is resolved below *bar, which may fall meanwhile.
+// A leaf is on nearly every node's clock, so the clocks are compared with bar once, and not for each leaf.
+func (t *Table[E]) below(set keys.Set, bar *uint64) iter.Seq2[*leaf[E], keys.Set] {
+	return func(yield func(*leaf[E], keys.Set) bool) {
+		late, lateBelow := make([]uint64, len(*t.clocks)/64+1), uint64(0)
+		for c, ranges := range t.overlapping(set) {
+			if lateBelow != *bar {
+				clear(late)
+				lateBelow = *bar
+				for clock, ts := range *t.clocks {
+					if ts < lateBelow {
+						late[clock/64] |= 1 << (clock % 64)
+					}
+				}
+			}
+			floor := c.wholeFloor()
+			lower := floor.own < lateBelow
+			for word, clocks := range floor.clocks {
+				lower = lower || clocks&late[word] != 0
+			}
+			if lower && !yield(c, ranges) {
+				return
+			}
+		}
+	}
+}
+
 // floor sums up the timestamps of some entries, in a form that stays true as clocks advance.
 type floor struct {
 	// own is the lowest of those that are on no clock, and clocks has a bit for each clock of the others.
