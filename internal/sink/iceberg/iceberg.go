@@ -37,6 +37,8 @@ type config struct {
 	rest        *restConfig
 	compression string
 	fileBytes   int64
+	// parts is how many full windows are written side by side.
+	parts int
 
 	flushInterval, compactInterval, retain time.Duration
 }
@@ -47,6 +49,7 @@ func Parse(uri *url.URL, params *destination.Params) (_ destination.Destination,
 		rest:            parseREST(params),
 		compression:     params.Choice("compression", "", "snappy", "zstd"),
 		fileBytes:       int64(params.Size("file-size", 64<<20, 1<<30)),
+		parts:           params.Int("parts", 2, concurrentTables),
 		flushInterval:   params.Duration("flush-interval", 10*time.Second, time.Hour),
 		compactInterval: params.Duration("compact-interval", 5*time.Minute, 24*time.Hour),
 		retain:          params.Duration("retain", time.Hour, 365*24*time.Hour),
@@ -61,7 +64,7 @@ func Parse(uri *url.URL, params *destination.Params) (_ destination.Destination,
 const mostSnapshots = 20_000
 
 func (c *config) Traits() destination.Traits {
-	return destination.Traits{FlushInterval: c.flushInterval, Tables: true, OwnParts: 1}
+	return destination.Traits{FlushInterval: c.flushInterval, Tables: true, OwnParts: c.parts}
 }
 
 // lake is a connection to a place and its catalog. It is safe for concurrent use.

@@ -27,9 +27,8 @@ import (
 )
 
 const (
-	// So many tables are committed side by side, and so many small windows written. Two full windows are.
+	// So many tables are committed side by side, and so many small windows written.
 	concurrentTables = 16
-	allWindowsBytes  = 2 * windowBytes
 	// recent is how old the state of another cluster's sink may be, and show that it is still writing.
 	recent = 2 * time.Minute
 )
@@ -123,7 +122,7 @@ func (c *config) Open(ctx context.Context, env destination.Environment, part des
 	w := &writer{
 		lake: l, part: part, tables: map[name]*table{}, byID: map[int64]*table{}, piles: sorter.NewPiles(part.Memory, part.Disk),
 		watermarks: &table{entry: &entry{name: name{ownNamespace, nameOf("", part.Name).Table}}, isShown: true},
-		windowRoom: semaphore.NewWeighted(allWindowsBytes), jobSlots: semaphore.NewWeighted(concurrentJobs),
+		windowRoom: semaphore.NewWeighted(int64(c.parts) * windowBytes), jobSlots: semaphore.NewWeighted(concurrentJobs),
 	}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	if cmp.Or(part.Identity.Place, l.identity.Place) != l.identity.Place { // The driver will say so. Nothing may be written here.
@@ -251,7 +250,7 @@ func (w *writer) endWindow(t *table) {
 	if pile == nil {
 		return
 	}
-	weight := min(max(int64(pile.Bytes), allWindowsBytes/concurrentTables), windowBytes)
+	weight := min(max(int64(pile.Bytes), int64(w.parts)*windowBytes/concurrentTables), windowBytes)
 	if w.windowRoom.Acquire(w.ctx, weight) != nil {
 		pile.Release()
 		return
