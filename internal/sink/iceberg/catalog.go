@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -65,6 +66,11 @@ type schemaField struct {
 	// Type is a string, unless somebody else has added a nested one.
 	Type     any  `json:"type"`
 	Required bool `json:"required"`
+}
+
+// equal allows for catalogs that write a decimal's type with no space.
+func (f schemaField) equal(other schemaField) bool {
+	return f.ID == other.ID && f.Name == other.Name && strings.ReplaceAll(fmt.Sprint(f.Type), " ", "") == strings.ReplaceAll(fmt.Sprint(other.Type), " ", "")
 }
 
 type snapshot struct {

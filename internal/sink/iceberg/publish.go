@@ -83,7 +83,7 @@ func (w *writer) publish(ctx context.Context, t *table) (lists []string, _ error
 func (w *writer) show(t *table, m *metadata, u *update) {
 	u.schema, u.lastColumnID = t.layout.schema(), max(m.LastColumnID, t.layout.LastID, exactColumn.ID)
 	for _, known := range m.Schemas {
-		if slices.Equal(u.schema.Fields, known.Fields) { // Strings are unequal to a nested type, so that is never compared with another.
+		if slices.EqualFunc(u.schema.Fields, known.Fields, schemaField.equal) {
 			u.schema.ID = known.ID
 			break
 		}
