@@ -39,7 +39,7 @@ type icebergCase struct {
 
 func (c icebergCase) start(statements string) {
 	c.run(statements)
-	c.ask("create", fmt.Sprintf("--table '%s.*' --sink 'file:%[1]s?%s'", c.database, lakeOptions))
+	c.ask("create", fmt.Sprintf("--table '%s.*' --sink 'file:%[1]s?%s&file-size=1KiB'", c.database, lakeOptions))
 	c.catchUp()
 }
 
@@ -115,6 +115,9 @@ func (c icebergCase) readEveryCommit() {
 	if got := c.python("a"); !strings.HasPrefix(got, "1|12|None|None\n2|-4|") || strings.Count(got, "\n") != rowsOfA {
 		c.t.Error("PyIceberg reads", got)
 	}
+	if len(c.lake.sql("SELECT 1 FROM %s.commits.a.position_deletes", c.lake.name)) == 0 {
+		c.t.Error("the readers have met no position deletes")
+	}
 	all, _ := c.lake.snapshots(c.database, "a")
 	for _, s := range all {
 		count, _ := slices.BinarySearch(landings, s.Summary.Watermark+1)
@@ -133,9 +136,12 @@ func (c icebergCase) evolve() {
 	if c.epoch() != epoch {
 		c.t.Error("a change that Iceberg's metadata can say has begun a rescan")
 	}
-	c.run("ALTER TABLE a MODIFY m BIGINT; UPDATE a SET m = 1 << 40 WHERE id = 2; CREATE TABLE `b c` LIKE a; INSERT `b c` (id) VALUES (1)")
+	c.run("ALTER TABLE a MODIFY m BIGINT; UPDATE a SET m = 1 << 40 WHERE id = 2; CREATE TABLE `b c` (`p.q` INT, _file INT, _file_ INT, _deleted INT, _fairfeed_exact INT)")
+	c.run("INSERT `b c` VALUES (1, 2, 3, 4, 5)")
 	c.catchUp()
-	c.lake.sql("SELECT * FROM %s.columns.`b@0020c`", c.lake.name)
+	if got := fmt.Sprint(c.lake.linesOf("columns", "b@0020c", "")); got != `[b@0020c map["_deleted_":"4" "_fairfeed_exact_":"5" "_file_":"2" "_file__":"3" "p.q":"1"]]` {
+		c.t.Error("Spark reads", got)
+	}
 	c.run("DROP TABLE `b c`; ALTER TABLE a ADD d INT NOT NULL DEFAULT 7")
 	c.mustEqual()
 	c.ask("change", "--force --columns '!secret'")
@@ -167,7 +173,7 @@ func (c icebergCase) verifyAndRepair() {
 func (c icebergCase) meetOtherWriters() {
 	c.start("CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT a" + thirtyRows)
 	c.lake.sql("DELETE FROM %s.others.a", c.lake.name)
-	c.run("UPDATE a SET n = 0 WHERE id = 1")
+	await(c.t, "the idle table is filled again", func() bool { return len(c.lake.lines("others")) == rowsOfA })
 	c.mustEqual()
 	c.lake.sql("CREATE TABLE %s.others.theirs USING iceberg AS SELECT 1 id", c.lake.name)
 	c.run("CREATE TABLE theirs (id INT PRIMARY KEY)")

@@ -203,11 +203,11 @@ func (c searchCase) mapEveryType() {
 			(2, 18446744073709551615, 1.5, 10.25, '0000-00-00', '2024-01-01 10:00:01', 'Red shoes', '', 'x', '[]');
 		CREATE TABLE ids (a VARBINARY(600), b VARCHAR(9), PRIMARY KEY (a, b)); CREATE TABLE one (a VARCHAR(9) PRIMARY KEY); INSERT one VALUES (''), ('a/b');
 		INSERT ids VALUES ('x:y', 'z'), ('x', 'y:z'), (x'ff', '"\\'), (x'fe', '"\\'), (REPEAT('x', 600), 'a'), (REPEAT('x', 600), 'b');
-		CREATE TABLE keyless (n INT); INSERT keyless VALUES (1), (1)`, "")
+		CREATE TABLE keyless (_id INT, _id_ INT, _fairfeed_key INT); INSERT keyless VALUES (1, 2, 3), (1, 2, 3)`, "")
 	c.catchUp()
 	for query, want := range map[string]int{
 		"mixed/_count?q=big:>1": 1, "mixed/_count?q=d:>1.2": 1, "mixed/_count?q=price:>9.6": 1, "mixed/_count?q=s:shoes": 1,
-		"mixed/_count?q=at:>2024-01-01T10\\:00\\:00.400": 2, "mixed/_count?q=day:2024-01-01": 1, "ids/_count": 6, "one/_count": 2, "keyless/_count": 2,
+		"mixed/_count?q=at:>2024-01-01T10\\:00\\:00.400": 2, "mixed/_count?q=day:2024-01-01": 1, "ids/_count": 6, "one/_count": 2, "keyless/_count?q=_id_:1": 2,
 	} {
 		if got := c.search.do("GET types-"+query, ""); !strings.HasPrefix(got, fmt.Sprintf(`{"count":%d,`, want)) {
 			c.t.Errorf("%s gives %s, want %d", query, got, want)
@@ -215,6 +215,15 @@ func (c searchCase) mapEveryType() {
 	}
 	c.search.do("GET types-one/_doc/a%2Fb", "")
 	c.ask("verify", "")
+	c.run("ALTER TABLE keyless MODIFY _id DECIMAL(9,2)")
+	c.expect(c.t, "until fairfeed subscription describe types | grep -q 'now needs double'; do sleep 0.2; done")
+	c.search.do("DELETE types-keyless", "")
+	c.ask("resume", "")
+	c.run("UPDATE keyless SET _id = 2.75")
+	c.catchUp()
+	if got := c.search.do("GET types-keyless/_count?q=_id_:>2.5", ""); !strings.HasPrefix(got, `{"count":2,`) {
+		c.t.Error("after the remedy a search gives", got)
+	}
 }
 
 func (c searchCase) meetAStrictMapping() {
@@ -231,6 +240,11 @@ func (c searchCase) meetAStrictMapping() {
 func (c searchCase) loseAnIndex() {
 	c.start("CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT a"+thirtyRows, "")
 	c.catchUp()
+	c.search.do("DELETE lost-a", "")
+	await(c.t, "the idle table's index is filled again", func() bool {
+		count, _ := c.search.try("GET lost-a/_count", "") // It may be missing.
+		return strings.HasPrefix(string(count), `{"count":30,`)
+	})
 	c.search.do("DELETE lost-a", "")
 	c.run("DELETE FROM a WHERE id = 1")
 	c.mustEqual()

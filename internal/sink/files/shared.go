@@ -106,9 +106,6 @@ func TypeOf(c *fairfeedv1.Column) (name string, _ parquet.Node, _ Converter) {
 	return t.name, t.node, t.convert
 }
 
-// StoredName keeps a table's columns apart from those that begin with _fairfeed_.
-func StoredName(name string) string { return storedName(name) }
-
 // Column is one of a Parquet file's.
 type Column struct {
 	ID   int

@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,6 +20,9 @@ var (
 	exactColumn = files.Column{ID: 2, Name: "_fairfeed_exact", Node: parquet.Optional(parquet.String()), Long: true}
 	keyField    = schemaField{keyColumn.ID, keyColumn.Name, "binary", true}
 )
+
+// reservedName matches the sink's own columns and Iceberg's. A table's column of such a name gets a further _ at its end.
+var reservedName = regexp.MustCompile(`(?is)^(_fairfeed_.*|_(file|pos|spec_id|partition|deleted|row_id|last_updated_sequence_number)_*)$`)
 
 // layout is a table's columns. Its JSON is stored with each manifest list. It never changes once it is made.
 type layout struct {
@@ -59,7 +63,7 @@ func toUnsigned(v *row.Value, space *[]byte) (parquet.Value, bool) {
 func (l layout) evolve(definition *fairfeedv1.Table) (next layout, filesFit bool) {
 	next.LastID, filesFit = max(l.LastID, exactColumn.ID), true
 	for _, c := range definition.Columns {
-		f := field{Name: files.StoredName(c.Name), Column: c.Id}
+		f := field{Name: reservedName.ReplaceAllString(c.Name, "${0}_"), Column: c.Id}
 		if f.Type, _, _ = typeOf(c); c.Type == fairfeedv1.Column_TIME {
 			f.Digits = c.GetScale()
 		}

@@ -107,10 +107,13 @@ func (w *writer) publishAll(tables []*table, checkpoint destination.Checkpoint) 
 	return w.tend(w.ctx, t)
 }
 
+// flushesPerInspection is how soon the sink notices that somebody has dropped an idle table, or written to it.
+const flushesPerInspection = 6
+
 // tend publishes a table if need be, and starts the job that is due.
 func (w *writer) tend(ctx context.Context, t *table) error {
 	sweeps := t.job == nil && time.Since(t.sweptAt) >= w.retain/2
-	if sweeps || t.isShown && !t.isSettled {
+	if sweeps || t.isShown && (!t.isSettled || time.Since(t.inspectedAt) >= flushesPerInspection*w.flushInterval) {
 		lists, err := w.publish(ctx, t)
 		if err != nil {
 			return err

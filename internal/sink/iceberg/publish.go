@@ -30,6 +30,7 @@ func (l *lake) loadOwn(ctx context.Context, n name) (*metadata, error) {
 // inspect loads a table, and has it reloaded if somebody else has dropped it, written to it or restored it. Its files may be gone.
 func (w *writer) inspect(ctx context.Context, t *table) (*metadata, error) {
 	m, err := w.loadOwn(ctx, t.name)
+	t.inspectedAt = time.Now()
 	switch shown := m.shown(); {
 	case err != nil:
 	case shown != 0 && (shown == t.Head.ID || shown == t.inherited):

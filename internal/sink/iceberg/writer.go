@@ -81,9 +81,9 @@ type table struct {
 	// isUnasked says that Lacking is new.
 	isUnasked bool
 
-	job                  *job
-	isCompact            bool
-	compactedAt, sweptAt time.Time
+	job                               *job
+	isCompact                         bool
+	compactedAt, sweptAt, inspectedAt time.Time
 }
 
 func (t *table) hasFiles() bool { return len(t.manifests)+len(t.added) > 0 }

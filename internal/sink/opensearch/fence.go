@@ -41,7 +41,10 @@ type description struct {
 	Mappings struct {
 		Dynamic          any
 		DynamicTemplates []any `json:"dynamic_templates"`
-		Properties       map[string]struct{}
+		Properties       map[string]struct {
+			Type string
+			Meta map[string]string
+		}
 	}
 	Settings struct {
 		Index struct {
@@ -162,9 +165,15 @@ func (s *store) checkNoOffset(ctx context.Context, name string) error {
 func (s *store) addMappings(ctx context.Context, name string, d description, l *layout) error {
 	wanted := object{keyField: object{"type": "keyword", "doc_values": false}, versionField: object{"type": "keyword", "doc_values": false}}
 	if l != nil && d.Mappings.Dynamic == nil && d.Mappings.DynamicTemplates == nil {
-		for _, c := range l.Columns {
+		for _, c := range l.document.Columns {
+			mapping, present := mappingOf(c), d.Mappings.Properties[c.Name]
+			// The server would cut a fraction off to fit a long, and searches would be wrong.
+			if mapping["meta"] = (object{"mapped_by": "fairfeed"}); present.Meta["mapped_by"] == "fairfeed" && present.Type != mapping["type"] {
+				return destination.Permanentf("index %s has %q as %s, and that column now needs %s, to which no mapping can be changed; "+
+					"`update` the sink with a pattern of new indexes, or delete this one and `resume`", name, c.Name, present.Type, mapping["type"])
+			}
 			if !strings.Contains(c.Name, ".") { // The server takes that for a path.
-				wanted[c.Name] = mappingOf(c)
+				wanted[c.Name] = mapping
 			}
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/keyed"
@@ -32,11 +34,20 @@ func (s *server) index(database, table string) (string, error) {
 type layout struct {
 	*addressed.Table
 	index string
+	// document is the table with its fields' names.
+	document *fairfeedv1.Table
 }
+
+// reservedName matches the sink's own fields and the server's. A column of such a name gets a further _ at its end.
+var reservedName = regexp.MustCompile(`(?s)^(_fairfeed_.*|_(id|index|type|source|routing|version|seq_no|primary_term|field_names|ignored|nested_path|doc_count|data_stream_timestamp|size|feature)_*)$`)
 
 func (s *server) Layout(t *addressed.Table) (keyed.Layout, error) {
 	index, err := s.index(t.Database, t.Name)
-	return &layout{t, index}, err
+	document := proto.CloneOf(t.Table)
+	for _, c := range document.Columns {
+		c.Name = reservedName.ReplaceAllString(c.Name, "${0}_")
+	}
+	return &layout{t, index, document}, err
 }
 
 func (l *layout) Place() string { return l.index }
@@ -75,7 +86,7 @@ func appendEscaped(dst, text []byte) []byte {
 }
 
 func (l *layout) AppendRow(dst []byte, values []row.Value) []byte {
-	return row.AppendObject(dst, l.Table.Table, values)
+	return row.AppendObject(dst, l.document, values)
 }
 
 // mappingOf spares the server its guess from a column's first value, which takes a DOUBLE of 1 for an integer, and some text for a date.

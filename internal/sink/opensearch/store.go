@@ -2,6 +2,7 @@ package opensearch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	stateIndex = "fairfeed"
 	// A watermark is shown only after a refresh, so it moves as seldom as the server refreshes by default.
 	publishInterval = time.Second
+	// inspectInterval is how soon the sink notices that an idle table's index is gone.
+	inspectInterval = 5 * time.Second
 )
 
 const loadTries = 8
@@ -52,8 +55,8 @@ type store struct {
 	*destination.JSONClient
 	subscription string
 	// start is that of the stream, and publishedAt when the watermark last moved.
-	start       destination.Version
-	publishedAt time.Time
+	start                    destination.Version
+	publishedAt, inspectedAt time.Time
 
 	mu       sync.Mutex
 	state    document
@@ -88,23 +91,33 @@ func (s *store) Load(ctx context.Context) (map[string][]byte, error) {
 		}
 	}
 	s.state, s.revision, s.unrefreshed = stored.Source, stored.revision, map[string]bool{}
-	for place, identity := range s.state.Indexes {
-		switch _, found, err := s.describe(ctx, place); {
-		case err != nil && !isMissing(err):
-			return nil, err
-		case found.identity() == identity:
-			s.unrefreshed[place] = true
-		default:
-			s.state.Watermark = 0
-			delete(s.state.Indexes, place)
-			delete(s.state.Entries, keyed.ProgressEntry)
-		}
+	lost, err := s.findLost(ctx)
+	for _, place := range lost {
+		s.state.Watermark = 0
+		delete(s.state.Indexes, place)
+		delete(s.state.Entries, keyed.ProgressEntry)
+	}
+	for place := range s.state.Indexes {
+		s.unrefreshed[place] = true
 	}
 	entries := map[string][]byte{}
 	for name, value := range s.state.Entries {
 		entries[name] = []byte(value)
 	}
-	return entries, nil
+	return entries, err
+}
+
+// findLost returns the places whose indexes have been deleted or replaced.
+func (s *store) findLost(ctx context.Context) (lost []string, _ error) {
+	for place, identity := range s.state.Indexes {
+		if _, found, err := s.describe(ctx, place); err != nil && !isMissing(err) {
+			return nil, err
+		} else if found.identity() != identity {
+			lost = append(lost, place)
+		}
+	}
+	s.inspectedAt = time.Now()
+	return lost, nil
 }
 
 // storeLocked fails unless the state is as this store last saw it.
@@ -153,6 +166,11 @@ func (s *store) Publish(ctx context.Context, watermark uint64, _ destination.Ver
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if time.Since(s.inspectedAt) >= inspectInterval {
+		if lost, err := s.findLost(ctx); err != nil || len(lost) > 0 {
+			return cmp.Or(err, fmt.Errorf("the indexes %q have been deleted or replaced, and will be filled again", lost))
+		}
+	}
 	if watermark != 0 {
 		if err := s.refresh(ctx, slices.Collect(maps.Keys(s.unrefreshed))...); err != nil {
 			return err
