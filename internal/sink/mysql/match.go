@@ -149,7 +149,10 @@ func (d dialect) DeleteByKey(t *replica.Table, tuples [][]string) string {
 	for one := range slices.Chunk(tuples, 1) {
 		statements = append(statements, each+d.identify(m, spellings, one))
 	}
-	return strings.Join(statements, "; ")
+	if len(statements) == 1 { // Counted would not see into a block.
+		return statements[0]
+	}
+	return "BEGIN NOT ATOMIC " + strings.Join(statements, "; ") + "; END"
 }
 
 func (dialect) Counted(statement string) []string {
