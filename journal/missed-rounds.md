@@ -42,6 +42,8 @@ A cold start still begins two or three intervals behind.
 - **Once is not enough.** A registration that crosses a round on the wire misses that one, and the late list costs it the next.
 - **A shard that had shed its locks was registered again for ever.** It cannot use its node's timestamp, and each new registration came just before the round that would have listed it. `TestSimulation` found that in two seeds.
 - **It fed an overload.** A catch-up overtakes the live queue, so on a stream that is behind every queued round seemed to have missed the shard: 2,629 registrations for 291 errors. A round now counts only if it is about as recent as the registration.
+- **It never worked on tables.** A catch-up with an insert waits for the check of the safepoint, and a shard that was not live yet was taken off the list. So `larkspur-tables.yaml` had peaks of 2.0 s, which we had put down to its DDLs. With 1,500 moves, splits and changes of leader among 1,000 busy shards, lag p99 was 1.93 s before and 1.31 s after, in one run each on five cores.
+- **A new table had no error, and so no second registration.** Its streams' lag rose to between 1.5 and 2.1 s at three of nine truncations and added partitions.
 
 ## Still open
 

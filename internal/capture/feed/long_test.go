@@ -98,3 +98,15 @@ func TestAShardThatIsListedAsHotPassesTheQueueAndMeetsNoCrowd(t *testing.T) {
 		t.Error("it waits behind the quiet ones")
 	})
 }
+
+func TestANewCopyWhoseCatchUpIsLongBeginsAtThePresent(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.SetDuties(nil, keys.Set{left.Range})
+		r.start(left)
+		r.wantRegistrations(1, "1 from 100")
+		r.send(left, longRows...)
+		r.publishOnce()
+		r.reroute()
+		r.wantRegistrations(1, fmt.Sprint("1 from ", r.Now()))
+	})
+}

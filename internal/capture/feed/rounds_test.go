@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -68,4 +70,29 @@ func TestRecoveredShardThatMissesARoundIsRegisteredAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewTableThatMissesARoundIsRegisteredAgainThoughItAwaitsTheSafepoint(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.LogPreviousValues(change.DeletedRows)
+		r.startLive(left)
+		first := r.Now()
+		r.resolve(first, left)
+		r.directory = append(r.directory, right)
+		r.FollowNewTable(keys.Set{right.Range}, first-1)
+		r.routerTurn(tikv.MaxLookup)
+		r.wantRegistrations(right.Node, fmt.Sprintf("%d from %d", right.Shard, first-1))
+
+		r.pass(time.Second / 10)
+		r.resolve(tso.Add(first, time.Second), left)
+		r.send(right, committed("n", "inserted", first), initialized)
+		r.pass(PublishInterval)
+		r.publishOnce()
+		r.readSafepoint(0)
+		for range 2 {
+			r.pass(PublishInterval)
+			r.publishOnce()
+		}
+		r.wantRegistrations(right.Node, fmt.Sprintf("%d from %d", right.Shard, first))
+	})
 }

@@ -22,6 +22,16 @@ func (f *Feed) Follow(set keys.Set, ts uint64) {
 	}
 }
 
+// FollowNewTable is Follow for keys that a DDL has just given to running streams.
+func (f *Feed) FollowNewTable(set keys.Set, ts uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.followLocked(set, ts)
+	for _, s := range f.table.InState(set, backingOff) {
+		s.attempt.isNewTable = true
+	}
+}
+
 func (f *Feed) followLocked(set keys.Set, ts uint64) {
 	ts = max(min(ts, f.Now()), f.log.Floor())
 	holes, now := f.unfollowedLocked(set), time.Now()
