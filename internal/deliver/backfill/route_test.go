@@ -7,6 +7,8 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // drain counts the pages that come within limit.
@@ -85,4 +87,18 @@ func TestSnapshotsThatOutlastHistoryAllFinish(t *testing.T) {
 		}
 		readers.Wait()
 	})
+}
+
+func TestJobsWithMemoryForOneReadEachTakeDifferentNodes(t *testing.T) {
+	pool, chosen := &Pool{Slots: slots.New(slots.Config{Cap: 2})}, map[uint64]bool{}
+	for range nodes {
+		r := &router{pool: pool, life: t.Context()}
+		for node := range uint64(nodes) {
+			r.enqueue(&task{route: tikv.Route{Node: node + 1}, due: time.Now()})
+		}
+		chosen[r.next().route.Node] = true
+	}
+	if len(chosen) != nodes {
+		t.Errorf("%d jobs read only the nodes %v", nodes, chosen)
+	}
 }
