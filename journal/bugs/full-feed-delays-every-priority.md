@@ -7,7 +7,11 @@
 **Cause.** A node sends all of a puller's shards on one stream, in order. So a quiet shard's rows and resolved timestamps wait behind the busy ones' backlog, at the node.
 [Priorities](../those-behind.md#priorities) order what a puller sends, which helps only while it can still receive everything.
 
-**Open.** Neither of these was built:
+**Tried: starting over with the `high` shards.** Behind a full link, a stream that was a second late and had both kinds of shard was ended. The node then drops its queue, and shards register again by rank.
+In one run of each, side by side, the quiet subscription's lag p99 fell from 48 s to 12.8 s, and the busy one's stayed at 100 s. But each puller ended five to ten streams, and the first registrations of each took 2 s on that link.
+It cannot reach 5 s, and would end streams without pause where the link is too small for good. It was dropped, and is kept in the commit "End a late stream behind a full link".
+
+**Open.** Neither of these was built. The first is the one to try:
 
 | Option | Cost |
 |---|---|
