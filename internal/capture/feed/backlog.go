@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/tso"
-	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 const (
@@ -19,12 +18,7 @@ const (
 	suddenPeriod, shortestPeriod = 100 * time.Millisecond, time.Millisecond
 	// rowFramingBytes is about what a row takes in the node's queue beside its key and values.
 	rowFramingBytes = 32
-	// A node sends all shards in one queue, so behind a full link those of a high priority wait for the others. After highWaitsFor
-	// the stream starts over with them. The others' changes then come in catch-ups, which take no more of the link than live rows.
-	highWaitsFor = time.Second
 )
-
-var errHighWaits = errors.New("this puller's link is full, and it started over so that subscriptions of a high priority go first")
 
 var errBacklog = errors.New("this puller read the node's changes too slowly, and started over so as not to fill the memory that all of the node's feeds share")
 
@@ -134,25 +128,6 @@ func (n *node) limitBacklogLocked(ts uint64) {
 		n.cancel(errBacklog)
 	}
 }
-
-// favourLocked ends a stream in which shards of a high priority wait for the link behind others.
-func (n *node) favourLocked() {
-	stream := lateStream{late: n.drain.late, linkFull: n.feed.linkFull.Load(), mixed: true}
-	if reasonToEnd(stream) == keep {
-		return
-	}
-	ranks, high, other := *n.feed.ranks.Load(), false, false
-	for s := range n.shards.all() {
-		rank := rankOf(ranks, s.Span())
-		high, other = high || rank != 0 && rank <= queue.RanksPerPriority && !n.feed.onStandby(s), other || rank > queue.RanksPerPriority
-	}
-	if stream.mixed = high && other; reasonToEnd(stream) == endForHighPriority {
-		n.cancel(errHighWaits)
-	}
-}
-
-// SetLinkFull says whether changes wait for the puller's inbound link.
-func (f *Feed) SetLinkFull(full bool) { f.linkFull.Store(full) }
 
 // shareRates tells the other pullers what each node produces for this one.
 func (f *Feed) shareRates() {

@@ -14,7 +14,6 @@ const (
 
 	// These end the node's stream.
 	endBacklog
-	endForHighPriority
 	endUnresolved
 	endFailedOver
 
@@ -33,12 +32,7 @@ const (
 type (
 	// queuedAtNode has this puller's share of what all may have queued.
 	queuedAtNode struct{ bytes, share float64 }
-	// lateStream is mixed if it has shards of a high priority among others.
-	lateStream struct {
-		late            time.Duration
-		linkFull, mixed bool
-	}
-	nodeSilence struct {
+	nodeSilence  struct {
 		unresolvedTicks, patience int
 		up                        bool
 	}
@@ -76,12 +70,10 @@ type (
 )
 
 // reasonToEnd holds every rule by which the feed ends registrations. It takes no lock and reads no clock.
-func reasonToEnd[T queuedAtNode | lateStream | nodeSilence | departure | growingCatchUp | shedCatchUp | quietCatchUpFor | unheardShard | passedShard | heldShard | lockless](observed T) ending {
+func reasonToEnd[T queuedAtNode | nodeSilence | departure | growingCatchUp | shedCatchUp | quietCatchUpFor | unheardShard | passedShard | heldShard | lockless](observed T) ending {
 	switch o := any(observed).(type) {
 	case queuedAtNode:
 		return endBacklog.when(o.bytes > min(o.share*maxBacklogBytes, maxOwnBacklogBytes))
-	case lateStream:
-		return endForHighPriority.when(o.late > highWaitsFor && o.linkFull && o.mixed)
 	case nodeSilence:
 		if o.unresolvedTicks > max(unresolvedTicks, o.patience) {
 			return endUnresolved

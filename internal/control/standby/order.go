@@ -8,12 +8,11 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 const (
 	// Each priority has ranksPerPriority ranks, one for each doubling of a subscription's shards past fewShards.
-	ranksPerPriority, fewShards = queue.RanksPerPriority, 128
+	ranksPerPriority, fewShards = 16, 128
 )
 
 var firstRanks = map[catalog.Priority]uint64{

@@ -38,6 +38,3 @@ func (s *streaks) take(p Priority) {
 	clear(s[:p.Index()])
 	s[p.Index()] = min(s[p.Index()]+1, TurnsInARow)
 }
-
-// RanksPerPriority is how many ranks of registrations each subscription's priority has. Those of the highest begin at 1.
-const RanksPerPriority = 16
