@@ -65,3 +65,20 @@ func BenchmarkPickAmongManyTables(b *testing.B) {
 		})
 	}
 }
+
+func TestALargeBlocksRunsComeInOrderAndItsLargeOnesUncopied(t *testing.T) {
+	f := New(Config{MemoryBytes: 1 << 30})
+	var encoded, want []byte
+	var set keys.Set
+	for i, size := range []int{10, 20, maxJoinedBytes, 30, 40, BatchBytes, 50} {
+		c := &change.Change{Key: []byte{byte(i), 1}, CommitTS: 5, Value: make([]byte, size)}
+		want, set = change.Append(want, c), append(set, keys.Prefix(c.Key))
+		encoded = change.Append(change.Append(encoded, c), &change.Change{Key: []byte{byte(i), 3}, CommitTS: 5})
+	}
+	f.Append(encoded)
+	c, _ := f.cursorAt(set, 1)
+	batch, err := c.Read()
+	if got := bytes.Join(append(batch.Earlier, batch.Changes), nil); err != nil || !bytes.Equal(got, want) || len(batch.buffers) != 2 {
+		t.Errorf("read %d of %d bytes, with %d copies: %v", len(got), len(want), len(batch.buffers), err)
+	}
+}

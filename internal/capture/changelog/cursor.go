@@ -18,6 +18,9 @@ const (
 	batchBlocks = 4096
 )
 
+// A copy of over maxJoinedBytes would leave the CPU's cache, and mostly go to new memory.
+const maxJoinedBytes = 4 * BatchBytes
+
 // blocksPerLock keeps thousands of cursors from spending their time on the log's mutex.
 const blocksPerLock = 8
 
@@ -61,6 +64,8 @@ type Cursor struct {
 type Batch struct {
 	// Changes is encoded, and may be the log's own memory: do not write to it.
 	Changes []byte
+	// Earlier has the changes that precede those, if they are too many to be worth a copy.
+	Earlier [][]byte
 	// LowTS is at or below every change's commit timestamp.
 	LowTS uint64
 	// HasPrevious says that some changes may carry previous values.
@@ -178,7 +183,7 @@ func (c *Cursor) Read() (batch Batch, err error) {
 		end = c.front
 	}
 	defer func() {
-		batch.Changes = c.join()
+		batch.Earlier, batch.Changes = c.join()
 		batch.buffers, batch.borrowed, c.buffers, c.borrowed = c.buffers, c.borrowed, nil, nil
 	}()
 	batch.LowTS = math.MaxUint64
@@ -297,16 +302,27 @@ func (c *Cursor) peek(space []block) ([]block, error) {
 
 func (c *Cursor) take(run []byte) { c.runs, c.runBytes = append(c.runs, run), c.runBytes+len(run) }
 
-// join returns the runs taken. A lone run, the usual case, is not copied.
-func (c *Cursor) join() (changes []byte) {
+// join returns the runs taken. A lone run, the usual case, is not copied, and nor are the large ones of a large block.
+func (c *Cursor) join() (earlier [][]byte, last []byte) {
 	c.takeFromDisk()
-	if len(c.runs) == 1 {
-		changes = c.runs[0]
-	} else if len(c.runs) > 1 {
-		changes = bufpool.Concat(c.runs)
-		c.buffers = append(c.buffers, changes)
+	for runs := c.runs; len(runs) > 0; {
+		n := len(runs)
+		if c.runBytes > maxJoinedBytes {
+			n = 1
+			for bytes := len(runs[0]); n < len(runs) && bytes+len(runs[n]) <= BatchBytes; n++ {
+				bytes += len(runs[n])
+			}
+		}
+		if last != nil {
+			earlier = append(earlier, last)
+		}
+		if last = runs[0]; n > 1 {
+			last = bufpool.Concat(runs[:n])
+			c.buffers = append(c.buffers, last)
+		}
+		runs = runs[n:]
 	}
 	clear(c.runs)
 	c.runs, c.runBytes = c.runs[:0], 0
-	return changes
+	return earlier, last
 }

@@ -47,6 +47,7 @@ type model struct {
 	random, readerRandom *rand.Rand
 	// loseNext makes the next commit to a subscribed key a gap.
 	loseNext bool
+	value    []byte
 	commits  map[string][]uint64
 	since    keys.Timeline
 	mark     feed.Mark
@@ -115,7 +116,7 @@ func (m *model) commitLocked() {
 			m.gapTS, m.loseNext = now(), false
 			continue
 		}
-		block = change.Append(block, &change.Change{Key: []byte{byte(letter)}, CommitTS: now(), Op: fairfeedv1.Change_PUT})
+		block = change.Append(block, &change.Change{Key: []byte{byte(letter)}, CommitTS: now(), Op: fairfeedv1.Change_PUT, Value: m.value})
 	}
 	m.mark.TS = m.resolvedLocked().Min(subscribed)
 	if len(block) > 0 {

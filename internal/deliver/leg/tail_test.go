@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -46,6 +47,19 @@ func (r *reader) wantFresh(t *testing.T) {
 	if lag := tso.Sub(now(), r.ts); lag > 5*time.Second {
 		t.Errorf("the leg is %v behind", lag)
 	}
+}
+
+func TestALargeBlockOfSeveralRunsArrivesWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		m.locked(func() { m.value = make([]byte, 2*changelog.BatchBytes) })
+		r := &reader{model: m, service: service, established: true, ts: now()}
+		began := r.ts
+		r.readDuring(t, func() { time.Sleep(3 * time.Second) })
+		if read := tso.Sub(r.ts, began); read < 2*time.Second {
+			t.Errorf("it read only %v", read)
+		}
+	})
 }
 
 // One shard of seven has a gap twice a second, and the store resolves a second behind.
