@@ -37,6 +37,10 @@ N is the store's tables, T one subscription's, and S the subscriptions.
 | Giving a table its route | Two passes over the log's blocks, to retract their stamps for the gaps beside it: 45 s of a puller's start, under the feed's mutex | One for each 128 routes. Its gain has not been measured |
 | A cluster's first subscriptions | Those after its first 5 s were newcomers, and read each shard's history again | They count as first until the creates pause |
 | Names for the proofs of imports | A call to the store and a whole parse for each table | Pages, and no columns |
+| A status, a survey and a probe | A walk or a copy of T ranges | Outlines, of a bounded number of ranges |
+| Picking a leg's changes from a block | A search of T ranges for each change: 1,366 ns | One by the row's table: 287 ns |
+| A restarted puller | It loaded the definitions again and again, for a position that the store was about to collect | Once |
+| The first subscriptions' start | Each looked like a straggler of the others | They start together: 91 s became 66 among 300,000 tables, in one run each on five cores |
 | Positions, acknowledgements, the catalog, the census | Nothing for a DDL. A census is sampled | Unchanged |
 
 ## What each change gained
@@ -62,7 +66,7 @@ N is the store's tables, T one subscription's, and S the subscriptions.
 
 ## At full size
 
-One run each, on 32 EPYC cores, with a profile running. All came before the last of these changes.
+One run each, on 32 EPYC cores, with a profile running, in order of time.
 
 | Scenario | Withheld by the host | Cold start | Lag p99 | Also |
 |---|---|---|---|---|
@@ -70,6 +74,8 @@ One run each, on 32 EPYC cores, with a profile running. All came before the last
 | `many-tables`, after, and cut to 70 s | **37%, so invalid** | 213 s | 22.3 s | Every row right. All pullers had given up their second copies |
 | `million-tables`, before | 0% | **None in 430 s** | | |
 | `million-tables`, after, and stopped at 75 s of its timeline | **20%, so invalid** | About 290 s | Not judged | Samples were 1.1 to 2.9 s, but for two stalls of 10 and 11 s. The analyst was live by 70 s. A puller's heap was 2.8 GB |
+| `many-tables`, with outlines | 0.1% | 57 s | 3.63 s | Every row right. The peak was 4.4 s, at the kill. **The analyst took 2.86 times its floor,** with the pullers' two cores full |
+| `million-tables`, the same, and stopped at 130 s of its timeline | 0.1% | About 135 s | Not judged | Samples were 1.1 to 1.5 s, but for stalls of 5.0 and 7.7 s |
 
 [The bug's page](bugs/create-stalls-on-a-million-tables.md) has what is known of the misses.
 
@@ -94,4 +100,5 @@ One run each, on 32 EPYC cores, with a profile running. All came before the last
 - Each selection looks at each DDL's name, at about 0.2 µs. Rules that narrow check every DDL, at a few. An index from names to selections would end the first.
 - DDLs that move ids copy their subscription's ranges, once for each resolved timestamp however many they are, and open the legs of their slices again. A DDL that brings rows opens all of its stream's legs again.
 - An import's start or end passes over all tables, and a restore's end reads them all.
+- A list of subscriptions returns all of their rules.
 - The record of split shards has a range for each table.

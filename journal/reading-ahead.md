@@ -52,6 +52,19 @@ Holding only that table's rows would break batches, sinks and consumers that wer
 So a consumer must ask for that, with `order_by_table`. The puller then lists the altered tables in place of stopping at the first, and their rows wait in a sorter of their own. A DDL that brings a snapshot still starts all pieces again, so rows that have passed it are rewound.
 One sorter would not do: a row that is put back lands behind its key's later rows. And the list is of tables, not of physical ids, since a truncation and a later DDL of the new id can both be unresolved.
 
+### Why it is not the default
+
+The released promise has a floor. The checkpoint just below a DDL needs every node's next round, which is up to a second away, and no later row may come before it. So three DDLs in 170 s put p99 at 0.43 s or more, and **the default misses the requirement of 150 ms.**
+
+| Option | Why not |
+|---|---|
+| Send later rows at once, and rewind at the DDL | A consumer that applies rows as they come has then seen them before the `SchemaChange` |
+| Make it the Go client's default | Programs that were written to the promise would change on a rebuild |
+| A setting of the subscription | It is the consumer that must be fit for it, and an operator cannot know |
+| Resolve the stream's shards on demand | It is a registration for each shard at each DDL |
+
+`consume --table-order` asks for it. Sinks do not ask.
+
 ## Results
 
 Each is one run. The first four are of [typed-latency.yaml](scenarios/typed-latency.yaml) and variants of it, on four cores that the store and the consumers shared. The last two are of `larkspur-tables.yaml` on 32.
@@ -65,8 +78,6 @@ Each is one run. The first four are of [typed-latency.yaml](scenarios/typed-late
 | Three DDLs in all | Default | **0.74 s** | **1.55 s** |
 | The same | By table | 83 ms | **1.85 s** |
 
-**Lag misses its goal of 1.5 s.** Samples taken every five seconds of the last run were 1.0 to 1.3 s, so the excess is in short peaks.
-At a tenth of the size an added column, an added partition and changes of leaders made none. A truncation made one of 1.4 s, in the stream that follows that table, and none on 1,800 shards.
-It starts all of the stream's pieces again, and the new id's shards are registered only once the DDL has resolved. Following them from the unresolved definition is the next thing to try.
+Lag missed its goal of 1.5 s in short peaks. They were [missed rounds](missed-rounds.md) of a new table's shards, and of any catch-up with an insert. With that mended, ten truncations and then five new partitions of 350 shards made none, at a tenth of the size. One earlier new partition made a peak of 1.67 s, which was not traced.
 
 With one puller of the release beside a new one, and two DDLs a second on the streams' own tables, all 2.5 million rows were right in each order, in one run each. Rows then wait as before: 1.05 and 0.86 s.

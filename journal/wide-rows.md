@@ -53,4 +53,24 @@ The feed's frames are now read where they lie, as pages' were, in reads of up to
 
 A filter now makes less garbage, and a part skips its filter for shards that are wholly its own. The puller of `wide-slice.yaml` took 9.45 and 9.49 s of CPU before, and 8.78 and 8.28 s after.
 
-At full size the scenario [still does not start](bugs/hot-range-never-starts.md).
+A large block of the log is sent run by run. Joining its runs was 12% of a hot puller's CPU at full size, where a block is 10 MB and beyond the buffers' pool. At 2.5 MB the change gained nothing that could be measured.
+
+What is left is 0.54 s for each 100 MB: the kernel 28%, copies 20% over ten places, and the spill 11%.
+
+## A hot shard must have no gap
+
+Its history is read up to the present, so a debt of t takes about t·e^(R/v), with R its writes and v the reader's rate. At full size no debt is ever paid, and the start itself made them:
+
+| Gap | Now |
+|---|---|
+| The first registration began a second before its reader needed it, which stalled its node's stream | A hot shard starts with no slack |
+| A reader of other tables kept a shard's start in the past | A reader counts only for its own tables |
+| A second copy caught up from the past | A long catch-up of a new copy begins at the present |
+| A leg moved to a puller that nearly had its history | Nearly is not enough for a hot shard |
+| A node with slight writes took a full share of memory for feeds | Rates under 4 MiB/s count as alike |
+
+[A quarter of the scenario](scenarios/hot-range-quarter.yaml), on three pullers of one core and five cores in all, never started in three runs. After these it started in 6.6 and 8.7 s, and read nothing from the store. **Its lag p99 was 19.7 and 20.4 s,** after the hot range jumped: every core was full, and slices are not cut anew while all pullers are slow.
+
+Beginning every hot shard at the present failed. It left a gap of 179 ms, which was never repaired.
+
+[The bug's page](bugs/hot-range-never-starts.md) has the runs at full size.
