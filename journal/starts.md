@@ -53,6 +53,7 @@ In two of the three, registering was over within 15 s. The rest was the cluster 
 | The first cut shares them out | The eighth, with two pullers of twice the memory: 6.3 s, and no gap |
 | Changes go unpacked on loopback, and while only CPU is short | Packing fell from 12% of a puller to 4%, and its writer rose from 13% to 16%. The reader saves 170 ns a change |
 | The sorter compares 16 bytes of a key as integers | For tables' rows 679, 690 and 758 ns a change became 259, 293 and 264 |
+| A stream that is behind is read for 250 ms of its changes in a row, while its locks are in the cache | A full core took 311,000 and 310,000 changes a second, where it took 296,000 and 276,000, in alternate runs. Joining fell from 28% to 24% |
 | The disk's reader leaves out what a leg has | The filter had taken 4 to 6% in a start, and now 1.4% |
 | Statuses and probes go by leaves and clocks | They had taken 11% of a full puller in `million-changes`. Not measured afterwards |
 | A loopback connection is never a short path | Not measured alone. In one `threefold` the scan got 10 pages a second for a minute, which this would explain |

@@ -6,12 +6,18 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // yieldAfter is how much work is done with one turn before other goroutines get its processor. Go runs a goroutine that was just
 // woken ahead of those that the network woke, so without a yield those would wait for seconds. It is short, since a leg
 // gets only 64 KiB through gRPC each time that it runs.
 const yieldAfter = 400 * time.Microsecond
+
+// Among streams within one stretch of the store's time, the last to ask goes first. So a stream that is behind is read for a whole
+// stretch, and each commit finds its lock and its shard still in the processor's cache.
+const stretchLength = 250 * time.Millisecond
 
 // turns lets one node's reader for each processor apply a message at a time. See journal/being-late.md.
 //
@@ -22,7 +28,7 @@ type turns struct {
 	mu sync.Mutex
 	// free has the work that was done with each free turn since it last yielded. That goes with a turn from reader to reader.
 	free []time.Duration
-	// line has the latest timestamp first, and no turn has been free since fullSince. Both are empty while one is.
+	// line has the latest stretch first, and no turn has been free since fullSince. Both are empty while one is.
 	line      []*place
 	fullSince time.Time
 }
@@ -34,6 +40,8 @@ type place struct {
 	// The turn that it has would have last yielded at since, had it been in use throughout.
 	since time.Time
 }
+
+func (p *place) stretch() time.Duration { return tso.Sub(p.ts, 0).Truncate(stretchLength) }
 
 func newPlace() *place { return &place{given: make(chan time.Duration, 1)} }
 
@@ -57,7 +65,7 @@ func (t *turns) await(p *place) (worked time.Duration) {
 	if t.fullSince.IsZero() {
 		t.fullSince = time.Now()
 	}
-	t.line = slices.Insert(t.line, sort.Search(len(t.line), func(i int) bool { return t.line[i].ts <= p.ts }), p)
+	t.line = slices.Insert(t.line, sort.Search(len(t.line), func(i int) bool { return t.line[i].stretch() < p.stretch() }), p)
 	t.mu.Unlock()
 	return <-p.given
 }

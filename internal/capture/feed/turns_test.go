@@ -16,7 +16,7 @@ func TestTheLatestStreamHasTheNextTurn(t *testing.T) {
 		var order []uint64
 		for _, ts := range []uint64{5, 9, 2, 7} {
 			p := newPlace()
-			p.ts = ts
+			p.ts = tso.Add(1<<50, time.Duration(ts)*stretchLength)
 			go func() {
 				f.turns.take(p)
 				order = append(order, ts)
@@ -33,6 +33,28 @@ func TestTheLatestStreamHasTheNextTurn(t *testing.T) {
 		f.turns.end(newPlace())
 		if synctest.Wait(); !slices.Equal(order, []uint64{2, 5, 7, 9}) || f.Saturated() != 0 || len(f.turns.free) != 1 {
 			t.Fatalf("the order is %v, it is saturated for %s, and %d turns are free", order, f.Saturated(), len(f.turns.free))
+		}
+	})
+}
+
+func TestWithinAStretchTheLastToAskGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := &turns{free: make([]time.Duration, 1)}
+		turns.take(newPlace())
+		var order []time.Duration
+		for _, at := range []time.Duration{0, stretchLength / 2, stretchLength, stretchLength / 4} {
+			p := newPlace()
+			p.ts = tso.FromTime(time.Unix(1000, 0).Add(at))
+			go func() {
+				turns.take(p)
+				order = append(order, at)
+				turns.end(p)
+			}()
+			synctest.Wait()
+		}
+		turns.end(newPlace())
+		if synctest.Wait(); !slices.Equal(order, []time.Duration{stretchLength / 4, stretchLength / 2, 0, stretchLength}) {
+			t.Errorf("the order is %v", order)
 		}
 	})
 }
