@@ -1,4 +1,4 @@
-# An eighth of extremes/hot-range.yaml. Its cold start can pass the scan cap: journal/bugs/hot-range-never-starts.md.
+# An eighth of extremes/hot-range.yaml.
 name: hot-range-eighth
 seed: 1
 duration_s: 100
