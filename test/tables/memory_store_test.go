@@ -68,7 +68,7 @@ func init() {
 	sink.Kinds["rediss"] = func(uri *url.URL, params *destination.Params) (destination.Destination, error) {
 		params.Text("set")
 		m, _ := memories.Load(uri.Hostname())
-		return keyed.New(m.(*memory), params), nil
+		return keyed.New(m.(*memory), params, 200*time.Millisecond), nil
 	}
 }
 

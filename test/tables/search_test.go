@@ -35,7 +35,7 @@ func startSearch(t testing.TB) *searchServer {
 	host, port, _ := net.SplitHostPort(s.address)
 	_, transport, _ := net.SplitHostPort(proc.NewAddress())
 	check(t, os.Chmod(s.dir, 0o777))
-	check(t, os.WriteFile(filepath.Join(s.dir, "jvm.options"), []byte("-Xms1g\n-Xmx1g\n-javaagent:agent/opensearch-agent.jar\n--add-opens=java.base/java.nio=ALL-UNNAMED\n-Djava.io.tmpdir="+s.dir+"\n"), 0o644))
+	check(t, os.WriteFile(filepath.Join(s.dir, "jvm.options"), []byte("-Xms1g\n-Xmx1g\n-XX:+UseG1GC\n-XX:G1ReservePercent=25\n-XX:InitiatingHeapOccupancyPercent=30\n-javaagent:agent/opensearch-agent.jar\n--add-opens=java.base/java.nio=ALL-UNNAMED\n-Djava.io.tmpdir="+s.dir+"\n"), 0o644))
 	check(t, os.WriteFile(filepath.Join(s.dir, "log4j2.properties"), []byte("appender.c.type=Console\nappender.c.name=c\nrootLogger.level=info\nrootLogger.appenderRef.c.ref=c\n"), 0o644))
 	check(t, os.WriteFile(filepath.Join(s.dir, "opensearch.yml"), fmt.Appendf(nil, `{discovery.type: single-node, network.host: %s, http.port: %s, transport.port: %s,
   path.data: %[4]s/data, path.logs: %[4]s/logs, path.repo: %[4]s/backups, cluster.routing.allocation.disk.threshold_enabled: false}`, host, port, transport, s.dir), 0o644))
@@ -130,7 +130,7 @@ func searchIndexes(t *testing.T) func(*trial) sinkTarget {
 		s, prefix := shared, r.database+"-"
 		pattern := prefix + "{table}"
 		return sinkTarget{
-			uri: "opensearch://" + r.proxy(r.t, s.address) + "/" + pattern + "?parts=2&max-value-bytes=4KiB&timeout=1m", refuses: true, withholds: true,
+			uri: "opensearch://" + r.proxy(r.t, s.address) + "/" + pattern + "?parts=2&flush-interval=200ms&max-value-bytes=4KiB&timeout=1m", refuses: true, withholds: true,
 			watermark: func() uint64 { return s.watermark(pattern) },
 			rows:      func() []string { return s.lines(prefix) },
 			count: func() int {

@@ -16,13 +16,13 @@ type keyed struct {
 	timeout, flushInterval time.Duration
 }
 
-// New reads the parameters that all keyed destinations have.
-func New(server Server, params *destination.Params) destination.Destination {
+// New reads the parameters that all keyed destinations have. flushInterval is the default.
+func New(server Server, params *destination.Params, flushInterval time.Duration) destination.Destination {
 	return &keyed{
 		Server:        server,
 		lanes:         params.Int("parts", 1, maxLanes),
 		timeout:       params.Duration("timeout", 10*time.Second, 5*time.Minute),
-		flushInterval: params.Duration("flush-interval", 200*time.Millisecond, time.Minute),
+		flushInterval: params.Duration("flush-interval", flushInterval, time.Minute),
 	}
 }
 

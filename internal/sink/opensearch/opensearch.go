@@ -57,7 +57,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		params.Failf("a user and password=secret:NAME go together")
 	}
 	s.url = scheme + net.JoinHostPort(uri.Hostname(), cmp.Or(uri.Port(), "9200")) + "/"
-	return keyed.New(s, params), nil
+	return keyed.New(s, params, time.Second), nil // Each flush brings a refresh, and the server's own are as frequent.
 }
 
 func (*server) IsCache() bool { return false }

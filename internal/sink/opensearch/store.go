@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/keyed"
@@ -22,8 +23,6 @@ import (
 const (
 	// stateIndex has a document for each pattern.
 	stateIndex = "fairfeed"
-	// A watermark is shown only after a refresh, so it moves as seldom as the server refreshes by default.
-	publishInterval = time.Second
 	// inspectInterval is how soon the sink notices that an idle table's index is gone.
 	inspectInterval = 5 * time.Second
 )
@@ -54,9 +53,11 @@ type store struct {
 	*server
 	*destination.JSONClient
 	subscription string
-	// start is that of the stream, and publishedAt when the watermark last moved.
-	start                    destination.Version
-	publishedAt, inspectedAt time.Time
+	// start is that of the stream.
+	start       destination.Version
+	inspectedAt time.Time
+	// publishing gets the outcome of the watermark that is on its way, and is nil if none is.
+	publishing chan error
 
 	mu       sync.Mutex
 	state    document
@@ -160,9 +161,36 @@ func (s *store) Save(ctx context.Context, entries []keyed.Entry) error {
 	return s.storeLocked(ctx)
 }
 
+// Publish does not wait for a refresh, since no row is sent meanwhile. It passes over the watermarks that come during one.
 func (s *store) Publish(ctx context.Context, watermark uint64, _ destination.Version) error {
-	if watermark == s.state.Watermark || watermark != 0 && time.Since(s.publishedAt) < publishInterval {
+	if s.publishing != nil && len(s.publishing) == 0 && watermark != 0 {
 		return nil
+	}
+	if err := s.awaitPublishing(); err != nil || watermark == s.state.Watermark {
+		return err
+	}
+	if watermark == 0 {
+		return s.show(ctx, 0, nil)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	places, outcome := slices.Collect(maps.Keys(s.unrefreshed)), make(chan error, 1)
+	clear(s.unrefreshed)
+	s.publishing = outcome
+	go func() { outcome <- contain.Run(func() error { return s.show(ctx, watermark, places) }) }()
+	return nil
+}
+
+func (s *store) awaitPublishing() (err error) {
+	if s.publishing != nil {
+		err, s.publishing = <-s.publishing, nil
+	}
+	return err
+}
+
+func (s *store) show(ctx context.Context, watermark uint64, unrefreshed []string) error {
+	if err := s.refresh(ctx, unrefreshed...); err != nil {
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -171,14 +199,13 @@ func (s *store) Publish(ctx context.Context, watermark uint64, _ destination.Ver
 			return cmp.Or(err, fmt.Errorf("the indexes %q have been deleted or replaced, and will be filled again", lost))
 		}
 	}
-	if watermark != 0 {
-		if err := s.refresh(ctx, slices.Collect(maps.Keys(s.unrefreshed))...); err != nil {
-			return err
-		}
-		clear(s.unrefreshed)
-	}
-	s.state.Watermark, s.publishedAt = watermark, time.Now()
+	s.state.Watermark = watermark
 	return s.storeLocked(ctx)
+}
+
+func (s *store) Close() {
+	_ = s.awaitPublishing() // Its context has ended.
+	s.JSONClient.Close()
 }
 
 // shards is how a request has fared with them.

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/keyed"
@@ -57,5 +58,5 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 	if s.pattern, err = parsePattern(del+set, del != ""); err != nil {
 		return nil, err
 	}
-	return keyed.New(s, params), nil
+	return keyed.New(s, params, 200*time.Millisecond), nil
 }
