@@ -73,3 +73,26 @@ func TestTheRowThatIsTooLargeIsNamedThoughItsShardSplits(t *testing.T) {
 		})
 	}
 }
+
+type pageCounter struct {
+	*fakeStore
+	pages int
+}
+
+func (s *pageCounter) ReadPage(ctx context.Context, r tikv.PageRequest) (tikv.Page, error) {
+	s.locked(func() { s.pages++ })
+	return s.fakeStore.ReadPage(ctx, r)
+}
+
+func TestShardsOfOneSizeTakeAPageEach(t *testing.T) {
+	const shards = 200
+	store := &pageCounter{fakeStore: newFakeStore(1, shards)}
+	store.valueBytes = func(k int) int { return 20_000 + k%7 }
+	run(t, store.fakeStore, func(f *fixture) {
+		f.Store = store
+		f.read(snapshot(keys.Everything))
+	})
+	if store.pages > shards+2 {
+		t.Errorf("%d shards took %d pages", shards, store.pages)
+	}
+}
