@@ -74,3 +74,16 @@ Its history is read up to the present, so a debt of t takes about t·e^(R/v), wi
 Beginning every hot shard at the present failed. It left a gap of 179 ms, which was never repaired.
 
 [The bug's page](bugs/hot-range-never-starts.md) has the runs at full size.
+
+## A second page for a shard that fits one
+
+The first run at full size that started took 217,000 pages for 150,000 shards. A page's room is planned from the largest recent page, and its rows were limited as soon as the estimate passed that room, if only by rounding. A shard that just filled its limit then took a second page to show that it had no more.
+Only shards of 50 KB to 2 MB meet this. A first page now has an eighth of tolerance.
+
+| One run each, on five cores | Pages | Going live, over the floor |
+|---|---|---|
+| 6,000 shards of 80 KB, before | 6,690 | 1.31 |
+| The same, after | 6,020 | 1.14 |
+| The eighth, cut to 72 s, after | 15,958 | 1.16. Earlier builds took 1.56 |
+
+In that full run one part had no slot for 12 s, while the status spoke for a leg that was reading. It now speaks for a leg that has no slot, if there is one.

@@ -254,12 +254,19 @@ func (a scanActivity) sharedWith() (names []string) {
 	return names[:min(len(names), most)]
 }
 
-// obstacle says what some leg waits for, or returns "".
-func (a scanActivity) obstacle() string {
-	if i := slices.IndexFunc(a.legs, func(leg *peerv1.LegReport) bool { return leg.WaitingFor != "" }); i >= 0 {
-		return waitingFor(a.legs[i].WaitingFor)
+// obstacle says what some leg waits for, or returns "". One that has no slot says more than those that have taken them all.
+func (a scanActivity) obstacle() (what string) {
+	for _, leg := range a.legs {
+		isCapped := leg.Limit == fairfeedv1.ScanStatus_SCAN_CAP
+		switch {
+		case leg.WaitingFor == "":
+		case what == "" && !isCapped, isCapped && leg.ShardsScanning == 0:
+			return waitingFor(leg.WaitingFor)
+		case what == "":
+			what = waitingFor(leg.WaitingFor)
+		}
 	}
-	return ""
+	return what
 }
 
 // reason says what a scan that is on time waits for.

@@ -72,3 +72,13 @@ func TestAScanNamesThoseWithWhichAnyLegShares(t *testing.T) {
 		t.Errorf("it shares with %q", names)
 	}
 }
+
+func TestALegWithNoSlotIsHeardBeforeOneThatReads(t *testing.T) {
+	reads := &peerv1.LegReport{WaitingFor: "pages", Limit: fairfeedv1.ScanStatus_SCAN_CAP, ShardsScanning: 6}
+	waits := &peerv1.LegReport{WaitingFor: "slots", Limit: fairfeedv1.ScanStatus_SCAN_CAP}
+	for want, legs := range map[string][]*peerv1.LegReport{"pages": {{}, reads, reads}, "slots": {reads, waits}, "a node": {{WaitingFor: "a node"}, waits}} {
+		if got := (scanActivity{legs: legs}).obstacle(); got != "waiting for "+want {
+			t.Errorf("it says %q, and not %s", got, want)
+		}
+	}
+}
