@@ -51,3 +51,20 @@ The profile is flat: decoding 7%, encoding the value 14%, snappy 15%, the client
 
 `go test ./test/tables -run '^$' -bench Kafka -benchtime 1x` counts the whole puller, over a snapshot of ten million rows of 200 bytes and eight columns. One run gave 131,000 rows a CPU second, and 185,000 a second from one part.
 The goal is a million on eight cores, which takes 125,000 a CPU second. Eight cores have not been tried.
+
+### One part on several cores
+
+The aim was twice the last release's rate in canal-json, from one part. These are thousands of rows a second on five cores, with 100 tables, 1.5 million rows, and brokers that are kfake. The builds did not alternate, and each first run was cold.
+
+| Build | Changes | Snapshot |
+|---|---|---|
+| The release | 126, 137, 136 | 234, 237 |
+| Workers decode and encode blocks of 64 KiB | 206, 244, 255 | 398, 415 |
+| And a batch's pieces are compressed side by side, and plain text is copied whole | 212, 261, 258 | 401, 441 |
+| Blocks of 256 KiB, which were not kept | 220, 256, 279 | 359, 398 |
+
+Alternating on six cores of a quiet machine, changes went from 143, 153, 163 to 233, 216, 242, and a snapshot from 292, 325, 311 to 563, 515, 586. That is 1.5 and 1.8 times, so **the aim is missed**. One run into Apache's broker gave 344, on five cores.
+
+What stands in the way is that a change costs no less CPU than before: 11.2 to 12.0 µs, against 9.4 to 11.4. Workers take 36% of it, the client's copying and snappy 23%, the goroutine that keeps the order 14%, and allocation 8%, at 2.6 KB a row. The client takes one record a call, and has one goroutine for each broker.
+
+Reusing a block's slabs once the brokers have its records would save that 8% at most. It was not tried, since a slab reused too soon is a wrong record. Building whole batches on the workers would take the client's share off the ordered path, but means our own sequence numbers and retries.
