@@ -77,6 +77,8 @@ One run each, on 32 EPYC cores, with a profile running, in order of time.
 | `many-tables`, with outlines | 0.1% | 57 s | 3.63 s | Every row right. The peak was 4.4 s, at the kill. **The analyst took 2.86 times its floor,** with the pullers' two cores full |
 | `million-tables`, the same, and stopped at 130 s of its timeline | 0.1% | About 135 s | Not judged | Samples were 1.1 to 1.5 s, but for stalls of 5.0 and 7.7 s |
 
+Among 300,000 tables, with two pullers and the lab on five cores, 100 DDLs a second gave a lag p99 of 2.14 and 2.37 s, and the newcomer took 1.23 and 1.40 times its floor. The second run started in 55 s, and every row was right.
+
 [The bug's page](bugs/create-stalls-on-a-million-tables.md) has what is known of the misses.
 
 ## Options

@@ -58,6 +58,8 @@ func TestEveryInterfaceHasWholeTransactionsAcrossTables(t *testing.T) {
 
 	const kinds, one = ` | cut -f3 | grep -v table | xargs`, "begin update update commit"
 	lab.expect(t, `fairfeed consume bank --transactions --until now`+kinds, "snapshot snapshot "+one+" "+one+" "+one+"\n")
+	lab.expect(t, `fairfeed consume bank --table-order --until now | grep -c update`, "6\n")
+	lab.expect(t, `fairfeed consume bank --table-order --transactions 2>&1 || true`, "gains nothing")
 	for _, puller := range lab.pullers { // One of them gets the updates from the other, without their old rows.
 		lab.expect(t, `fairfeed consume bank --transactions --until now --gateway --server `+puller+kinds, one+" "+one+" "+one+"\n")
 	}
