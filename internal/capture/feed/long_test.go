@@ -110,3 +110,17 @@ func TestANewCopyWhoseCatchUpIsLongBeginsAtThePresent(t *testing.T) {
 		r.wantRegistrations(1, fmt.Sprint("1 from ", r.Now()))
 	})
 }
+
+func TestAFeedIsRoutingUntilItsLastLookUp(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.directory = []tikv.Route{left, right}
+		r.Follow(keys.NewSet(left.Range, right.Range), r.Now())
+		if r.routerTurn(1); !r.Routing() {
+			t.Error("it is done after one route of two")
+		}
+		r.pass(time.Second)
+		if r.routerTurn(tikv.MaxLookup); r.Routing() {
+			t.Error("it is not done after both")
+		}
+	})
+}

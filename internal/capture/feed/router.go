@@ -123,6 +123,14 @@ func (f *Feed) use(l *lookup) {
 	f.retryUnrouted(l.asked, l.unanswered)
 }
 
+// Routing reports whether a range has lately had more shards than one look-up brings. Count takes the rest of it for
+// one shard, so where registrations keep pace with look-ups nearly all seem live long before they are.
+func (f *Feed) Routing() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.routedInPart) < time.Second
+}
+
 // takeDue returns the ranges to look up now, recoveries and then new ones, and how long it is until there are more.
 func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 	f.mu.Lock()
@@ -202,6 +210,9 @@ func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
+	if len(unanswered) > 0 {
+		f.routedInPart = now
+	}
 	for _, s := range f.table.InState(asked, lookingUp) {
 		switch {
 		case unanswered.Overlaps(s.Span()):
