@@ -15,13 +15,14 @@ import (
 
 // rules turns the stream's definitions into the copy's, so that no writer sees a name from before its route.
 type rules struct {
-	routed filter.Routed
+	routed *filter.Routed
 	skips  sinkkind.Skips
 }
 
 func parseRules(params *destination.Params) (r rules) {
 	texts := sinkkind.Rules{Routes: params.List("route"), Skip: params.List("skip")}
 	var err error
+	r.routed = new(filter.Routed)
 	if r.routed.Routes, err = filter.ParseRoutes(texts.Routes); err == nil {
 		r.skips, err = texts.Skips()
 	}
@@ -31,7 +32,7 @@ func parseRules(params *destination.Params) (r rules) {
 	return r
 }
 
-func (r *rules) any() bool { return len(r.routed.Routes) > 0 || r.skips.Any() }
+func (r *rules) any() bool { return r.routed != nil && len(r.routed.Routes) > 0 || r.skips.Any() }
 
 // rewrite fails if two tables would have one name.
 func (r *rules) rewrite(batch *client.Batch) error {
@@ -40,7 +41,8 @@ func (r *rules) rewrite(batch *client.Batch) error {
 	}
 	present := batch.Tables
 	if present != nil {
-		r.routed, batch.Tables = filter.Routed{Routes: r.routed.Routes}, slices.Clone(present)
+		r.routed.Clear()
+		batch.Tables = slices.Clone(present)
 	}
 	for i, table := range present {
 		if err := r.routed.Add(table.Database, table.Name); err != nil {

@@ -81,6 +81,10 @@ func (g replicaRig) keepAnArchive(t *testing.T) {
 	g.expect(t, "! fairfeed subscription verify archived", "is an archive")
 	r.command("update", "--route 'archived.a=archived.z'")
 	holds("a~1 a~2 b2 b~5 keyless~1 new_b9 z2")
+	r.run("CREATE TABLE archived.taken (id INT PRIMARY KEY); INSERT INTO archived.taken VALUES (1)")
+	r.command("update", "--route 'archived.a=archived.z' --route 'archived.c=archived.taken'")
+	s.run("CREATE TABLE c (id INT PRIMARY KEY)")
+	r.mustStop("--remove-table archived.c")
 	r.command("update", "--sink '"+g.uri("parts=2")+"'", "archived.a=archived.z", "it skips delete, truncate, drop")
-	r.command("describe", "--yaml", "routes:\n  - 'archived.a=archived.z'\nskip:\n  - 'delete'\n")
+	r.command("describe", "--yaml", "routes:\n  - 'archived.a=archived.z'\n", "skip:\n  - 'delete'\n")
 }

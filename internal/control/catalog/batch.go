@@ -32,6 +32,8 @@ type write struct {
 	key    string
 	update update
 	yields bool
+	// awaited says that the part may send nothing more until this is stored, as a sink of tables does at each DDL.
+	awaited bool
 }
 
 // progressWrite stores next, unless sub or the position that next was made from has changed.
@@ -40,6 +42,7 @@ func progressWrite(sub *Subscription, part int, next PartProgress) *write {
 	return &write{
 		when: backend.Conditions(backend.RevisionIs(backend.HeadKey(sub.Name), sub.Revision()), backend.RevisionIs(key, next.Revision)),
 		key:  key, update: update{name: sub.Name, part: part, progress: next.Encode(sub.Head.AcceptTs, sub.Parts[part])},
+		awaited: sub.IsSink() && len(sub.Tables) > 0,
 	}
 }
 
@@ -114,7 +117,11 @@ func (q *writeQueue) failAll(err error) {
 
 // groupCommit returns ErrConflict if w's conditions failed, or a later write took its place.
 func (c *Catalog) groupCommit(ctx context.Context, w *write) error {
-	t := c.writes.put(w)
+	queue := c.writes
+	if w.awaited {
+		queue = c.awaitedWrites
+	}
+	t := queue.put(w)
 	select {
 	case <-t.done:
 		if t.stored && t.write == w {
@@ -127,17 +134,24 @@ func (c *Catalog) groupCommit(ctx context.Context, w *write) error {
 	}
 }
 
-// commitWrites puts whatever queued up during one transaction into the next,
-// so a lone write waits for nothing and a crowd shares one fsync.
 func (c *Catalog) commitWrites(ctx context.Context) {
-	defer c.writes.failAll(errStopping)
-	for c.writes.arrived.Wait(ctx) {
-		err := c.budget.admitPositions(ctx)
+	var awaited sync.WaitGroup
+	defer awaited.Wait()
+	awaited.Go(func() { c.commitQueue(ctx, c.awaitedWrites, true) })
+	c.commitQueue(ctx, c.writes, false)
+}
+
+// commitQueue puts whatever queued up during one transaction into the next,
+// so a lone write waits for nothing and a crowd shares one fsync.
+func (c *Catalog) commitQueue(ctx context.Context, queue *writeQueue, awaited bool) {
+	defer queue.failAll(errStopping)
+	for queue.arrived.Wait(ctx) {
+		err := c.budget.admitPositions(ctx, awaited)
 		if err == nil {
-			err = c.commitBatch(ctx, c.writes.takeBatch())
+			err = c.commitBatch(ctx, queue.takeBatch())
 		}
 		if err != nil && ctx.Err() == nil {
-			c.writes.failAll(err)
+			queue.failAll(err)
 		}
 	}
 }

@@ -22,6 +22,7 @@ import (
 const (
 	positionBytesPerSecond = 100 << 10
 	positionBurstBytes     = 256 << 10
+	overdraftBursts        = 2
 	// Heads have a budget apart, so that all consumers can restart at once however busy the other is.
 	headBytesPerSecond = 20 << 10
 	headBurstBytes     = 64 << 20
@@ -71,10 +72,15 @@ func (b *writeBudget) checkRoom(size int) error {
 	return nil
 }
 
-// admitPositions waits until a batch of positions may be written.
-func (b *writeBudget) admitPositions(ctx context.Context) error {
+// admitPositions waits until a batch of positions may be written. An awaited one need not wait
+// for the first part of the debt. The others pay that off, so the rate of all together stays the same.
+func (b *writeBudget) admitPositions(ctx context.Context, awaited bool) error {
+	owed := b.positions.debt()
+	if awaited {
+		owed -= float64(overdraftBursts * b.positions.Burst())
+	}
 	// This puller waits out only the debt that it finds now, or busier pullers could starve it.
-	for owed := b.positions.debt(); ; {
+	for {
 		if err := b.checkRoom(0); err != nil || owed <= 0 {
 			return err
 		}

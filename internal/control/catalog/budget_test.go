@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,13 +14,14 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 )
 
-// spend has every puller write as fast as its budget lets it for d, and returns what each wrote.
-func spend(t *testing.T, pullers int, room int64, d time.Duration) (written []int64, total int64) {
+// spend has every puller write as fast as its budget lets it for d, and returns what each wrote. Some write awaited positions.
+func spend(t *testing.T, pullers int, room int64, d time.Duration, awaited ...int) (written []int64, total int64) {
 	written = make([]int64, pullers)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), d)
@@ -41,7 +43,7 @@ func spend(t *testing.T, pullers int, room int64, d time.Duration) (written []in
 		var group sync.WaitGroup
 		for i, b := range budgets {
 			group.Go(func() {
-				for b.admitPositions(ctx) == nil && ctx.Err() == nil {
+				for b.admitPositions(ctx, slices.Contains(awaited, i)) == nil && ctx.Err() == nil {
 					write(i, func(b *writeBudget) *allowance { return &b.positions })
 				}
 			})
@@ -72,6 +74,17 @@ func TestPullersTogetherWriteUnderAGibibyteInTwoHours(t *testing.T) {
 				t.Errorf("puller %d of %d wrote only %d of %d MiB", i, pullers, share>>20, total>>20)
 			}
 		}
+	}
+}
+
+func TestAwaitedPositionsKeepToTheBudgetAndStarveNobody(t *testing.T) {
+	written, total := spend(t, 4, math.MaxInt64, 2*time.Hour, 0, 1)
+	if total >= 1<<30 || slices.Min(written) < total/20 {
+		t.Errorf("the pullers wrote %d", written)
+	}
+	const room = 18 << 20
+	if _, total := spend(t, 2, room, 2*time.Hour, 0); total > room {
+		t.Errorf("in two hours they used %d of %d bytes", total, room)
 	}
 }
 
@@ -151,5 +164,23 @@ func TestNearlyFullEtcdIsLeftToTheStore(t *testing.T) {
 	// The metrics of all servers in this process are one, so any quota will do.
 	if w.publishedQuota(w.ctx) == 0 {
 		t.Error("etcd's metrics gave no quota")
+	}
+}
+
+func TestASinkOfTablesAcknowledgesAheadOfACrowd(t *testing.T) {
+	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_ROLLING, tablesURI)
+	crowd, sink := w.consume("orders"), must(w.TakeOverSink(w.ctx, "shop", 0, func(*Subscription) error { return nil }))
+	now := w.fake.Advance(time.Second)
+	w.budget.positions.limit(100, positionBurstBytes)
+	w.budget.positions.charge(2 * positionBurstBytes)
+	acked := func(sub *Subscription, patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(w.ctx, patience)
+		defer cancel()
+		return w.Ack(ctx, sub.Name, token(sub, 0, now))
+	}
+	wantError(t, acked(crowd, 50*time.Millisecond), codes.DeadlineExceeded, "not durable yet")
+	check(t, acked(sink, time.Minute))
+	if w.Acked(crowd, 0).TS == now {
+		t.Error("the sink has waited until the crowd's position was stored")
 	}
 }

@@ -108,13 +108,13 @@ type Catalog struct {
 	// SinkState is what sinks keep beside their positions.
 	SinkState *sinkstate.State
 
-	line    snapshotLine
-	etcd    *backend.Etcd
-	pd      *backend.PD
-	logger  *slog.Logger
-	writes  *writeQueue
-	returns returns
-	health  etcdHealth
+	line                  snapshotLine
+	etcd                  *backend.Etcd
+	pd                    *backend.PD
+	logger                *slog.Logger
+	writes, awaitedWrites *writeQueue
+	returns               returns
+	health                etcdHealth
 	// compactor is nil unless Config.CompactEtcd is set.
 	compactor *compactor
 }
@@ -127,13 +127,14 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 	}
 	logger := cmp.Or(cfg.Logger, slog.Default())
 	c := &Catalog{
-		config:  cfg,
-		cache:   newCache(),
-		etcd:    &backend.Etcd{Client: cfg.Etcd, Name: "etcd"},
-		pd:      backend.NewPD(cfg.Store, cmp.Or(cfg.HoldTTL, DefaultHoldTTL), logger),
-		logger:  logger,
-		writes:  newWriteQueue(),
-		returns: returns{at: map[returnedPart]uint64{}},
+		config:        cfg,
+		cache:         newCache(),
+		etcd:          &backend.Etcd{Client: cfg.Etcd, Name: "etcd"},
+		pd:            backend.NewPD(cfg.Store, cmp.Or(cfg.HoldTTL, DefaultHoldTTL), logger),
+		logger:        logger,
+		writes:        newWriteQueue(),
+		awaitedWrites: newWriteQueue(),
+		returns:       returns{at: map[returnedPart]uint64{}},
 	}
 	if cfg.CompactEtcd {
 		c.compactor = &compactor{etcd: cfg.Etcd, logger: logger, keep: keptHistory}

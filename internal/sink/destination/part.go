@@ -51,6 +51,8 @@ type Part struct {
 	// Skips has any if the copy is an archive. Its writer gets no skipped delete, but every clear and schema change.
 	// It must delete no row for a clear or a list, nor for a schema change that it Keeps.
 	Skips sinkkind.Skips
+	// Unrouted gives the name that a table of the stream has at the source, by which commands pick it.
+	Unrouted func(database, table string) (string, string)
 }
 
 // Catalog is what a writer may ask about its subscription.

@@ -19,6 +19,11 @@ func asRule(name Name) string {
 	return `'"` + escape(name.Database) + `"."` + escape(name.Table) + `"'`
 }
 
+func (w *writer) unrouted(name Name) Name {
+	name.Database, name.Table = w.turn.Unrouted(name.Database, name.Table)
+	return name
+}
+
 func (w *writer) reloadRemedy() string {
 	return fmt.Sprintf("run `fairfeed subscription seek %s --to now --snapshot --force`", w.turn.Name)
 }
@@ -45,7 +50,7 @@ func (w *writer) leaveOutRemedy(name Name) string {
 			break
 		}
 	}
-	return fmt.Sprintf("%s with `fairfeed subscription change %s --remove-table %s`", action, w.turn.Name, asRule(name))
+	return fmt.Sprintf("%s with `fairfeed subscription change %s --remove-table %s`", action, w.turn.Name, asRule(w.unrouted(name)))
 }
 
 func (w *writer) explainDDL(name Name, err error) error {

@@ -29,6 +29,7 @@ func Part(session uint64) destination.Part {
 	return destination.Part{
 		Source: Source, Generation: 1, Count: 1, Session: session,
 		Report: func(error) {}, Pace: new(destination.Pace), Memory: budget.New(0),
+		Unrouted: func(database, table string) (string, string) { return database, table },
 		Catalog: destination.Catalog{
 			Confirm:  func(context.Context) error { return nil },
 			Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },

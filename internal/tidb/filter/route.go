@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 )
 
 // Routes give tables other names on their way to a sink. The first to match a table decides.
@@ -53,11 +54,11 @@ func placeholders(database, table string) *strings.Replacer {
 	return strings.NewReplacer("{database}", database, "{schema}", database, "{table}", table)
 }
 
-// Routed is the new names of the tables that one sink has.
+// Routed is the new names of the tables that one sink has. It is safe for concurrent use.
 type Routed struct {
 	Routes
 	// sources has each table's own name, by the folded new one.
-	sources map[[2]string][2]string
+	sources sync.Map
 }
 
 // Of returns a table's new name.
@@ -74,20 +75,27 @@ func (routes Routes) Of(database, table string) (string, string) {
 // Add fails if a table would get the name of another.
 func (r *Routed) Add(database, table string) error {
 	toDatabase, toTable := r.Of(database, table)
-	to := [2]string{Fold(toDatabase), Fold(toTable)}
-	if other, taken := r.sources[to]; taken {
+	if stored, taken := r.sources.LoadOrStore([2]string{Fold(toDatabase), Fold(toTable)}, [2]string{database, table}); taken {
+		other := stored.([2]string)
 		return fmt.Errorf("the routes give both %q.%q and %q.%q the name %q.%q; put {database} and {table} in them, or leave one table out",
 			other[0], other[1], database, table, toDatabase, toTable)
 	}
-	if r.sources == nil {
-		r.sources = map[[2]string][2]string{}
-	}
-	r.sources[to] = [2]string{database, table}
 	return nil
 }
 
 // Remove frees a table's new name.
 func (r *Routed) Remove(database, table string) {
 	database, table = r.Of(database, table)
-	delete(r.sources, [2]string{Fold(database), Fold(table)})
+	r.sources.Delete([2]string{Fold(database), Fold(table)})
+}
+
+// Clear frees every name.
+func (r *Routed) Clear() { r.sources.Clear() }
+
+// Source returns the own name of the table that has a new one. It returns any other name as it is.
+func (r *Routed) Source(database, table string) (string, string) {
+	if stored, found := r.sources.Load([2]string{Fold(database), Fold(table)}); found {
+		return stored.([2]string)[0], stored.([2]string)[1]
+	}
+	return database, table
 }
