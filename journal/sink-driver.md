@@ -53,10 +53,8 @@ The estimate that today's sinks would shrink by a fifth was wrong. The six decis
 |---|---|
 | A search index | A `keyed.Server`. The suite's store in memory is its model: no fence for rows, deletes kept, sweeps remembered |
 | A lake's tables | A `Committer` and `TableWriter`, with `addressed.Tables` for what each DDL takes away. No interface was added, since nothing would use it yet |
-| A window of net changes, and blocks | `lanes.Send` takes stored bytes on a worker, and `keyed.Layout` is a table's program. `keyed/worker.go` nets one batch, and `sorter.Spool` spills |
-| A barrier for each table | `pump.preface` is the one place that flushes everything before a DDL |
-| Routing | Rename the definitions in `tables.list` and `tables.change`. `addressed` then sees a rename, and `keyed` refuses two tables in one place |
-| Skipping deletes | Filter in `pump.write`, and drop what `addressed.Tables.Vacated` returns |
+
+[Blocks and DDLs](blocks-and-ddls.md) and [routes and archives](routes-and-archives.md) have since been built, and not quite at the seams that were foreseen.
 
 ## The suite
 
