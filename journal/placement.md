@@ -91,7 +91,7 @@ The rule above was built on one machine, where a slow puller is slow beside idle
 | A puller is not judged while it registers new shards, nor for as long again | With the above and changes to the start itself, two million shards started in 52 s. Most streams of the first run were then fresh 25 s after the burst, and five never were |
 | A former owner keeps the legs that are over 10 s behind. A merged stream that is so far behind leaves only a slow puller, or a path that carries less than it needs | Aimed at those five. Not measured alone |
 | A saturated puller sends a late merged stream away at once, and the next does not open its legs there | At a tenth of the size with 25% of its CPU, the lag p99 went from 5.5 s to 4.0 s, and stayed at 4.1 with the second half. With 40% it went from 3.1 to 2.3 s with that half. These are single runs, with 1 to 25% of the cores withheld |
-| A read of history leaves a slow puller for one that must read it too | [Seed 42013](#two-seeds) |
+| A read of history leaves a slow puller for one that must read it too | No gain was measured. See [seed 42013](#two-seeds) |
 
 The 10 s is a trade. A starved former owner would take far longer over a short backlog than the store does, and a long one is gigabytes of hot shards.
 
@@ -105,6 +105,7 @@ We had suspected that each DDL made the stream read all history again. The trace
 ### Two seeds
 
 - **42013** of `slow/campaign.yaml` showed its stall again, at 31 s. Every puller had restarted, so one piece needed 17 s of history, and read it at a puller with thin connections. No log had it, so nothing could outrun that one.
+  Half of the stall is a time in which no puller was sound. We let such a read leave a slow puller, and **that did not cure it:** two more runs had 22 and 30 s. That puller's live changes fit its connections, so it is not slow, and only a second read could show that another is quicker.
 - **43002** did not blame a path again. It pauses one puller twice in a row, and a unit test shows that the first figures after the second pause can be from before it, so that the delay seems to grow. That is mended.
   At a load of 170 the replay had one other claim that the lab could not confirm, of full CPUs.
 
