@@ -461,3 +461,15 @@ In all there were 46 seeds of the history check and 30 of the campaigns, many wi
 | 45001 to 45006 | `fresh_after_faults` for newcomers, two of which never drained | At a load of 200. Those two passed at half of that, with and without `order_by_table`, and so did a run beside rivals. Not traced further |
 
 The model of withholding passed its first 100,000 histories on `21f59940`.
+
+## Slow machines, played again
+
+| Run | Result |
+|---|---|
+| The ten reproductions of slow machines, seed 63201 | Nine hold. One gave no verdict, since another run filled the disk |
+| Seed 63202 | All hold |
+| `slow/campaign.yaml`, seed 42013, five times | No wrong row. One was invalid for the full disk, and one passed. Three were fresh only after 31 to 32 s, where a node's slots owed the snapshots 32 s. [Its stall](placement.md#two-seeds) is traced |
+| The same with five pullers, seeds 63311 to 63314 | No wrong row. 63313 failed `fresh_after_faults` in that way, with and without the pullers' zones. With the store's zones too, at a load of 100, the other three failed it, at 36 to 48 s, which was not traced |
+| Seed 43002 in the three campaigns, and 42013 in those of overload | Four pass. One had [a claim of full CPUs](placement.md#two-seeds) that the lab did not confirm |
+| With zones: `overload/campaign-tables.yaml`, seeds 63301 to 63304, and the history check, seeds 63321 to 63324 | All pass |
+| `starved-puller.yaml` at a tenth of the size, with six pullers in three zones, at a load of 110 | **Lag p99 30 s.** Every puller was short of CPU from the start, so it says nothing of zones |

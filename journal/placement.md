@@ -100,7 +100,10 @@ The 10 s is a trade. A starved former owner would take far longer over a short b
 Each is one shard's history. A third of the slices must be read so: their two pullers restart, or stop, before the scan ends. That is 150,000, and a tenth of the size opened 15,000 and 19,000.
 The rest is inferred, since the one traced run at full size had 29% of its cores withheld and collapsed. An exact snapshot of tables cannot pass its first DDL, so finished pieces wait for two minutes with no leg.
 Nothing then claimed their logs, and a full disk [drops those first](log-by-slice.md). A held piece now probes its one puller every 3 s.
-We had suspected that each DDL made the stream read all history again. The trace showed no restart, only reads in key order that were cut short and went on from their progress.
+**That was too little.** One run on 32 quiet cores then opened 449,000, so each shard was still read once, and the newcomer was not live by 220 s. Standing lag p99 was 3.3 s, and 1.9 s for Go consumers.
+Its scan ended at 145 s, when it needed the last 119 s. A log of 6 GiB holds about that much, and after the stop two pullers had all the keys. While the lost slices were read, the logs of the others ran out too.
+So it is a cliff, and [reads of history](backfill-floor.md) are too dear to climb back.
+We had suspected that each DDL made the stream read all history again. The trace at a tenth of the size showed no restart, only reads in key order that were cut short and went on from their progress.
 
 ### Two seeds
 

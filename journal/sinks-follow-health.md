@@ -50,6 +50,6 @@ Now a predecessor that has had its turn, and releases its lease, ends the wait: 
 Asking etcd how long ago the silent puller renewed its entry would also cover a predecessor that crashed. It was rejected, since a leader that has just been deposed overstates that time.
 
 With pullers added, stopped and killed every 14 s, sinks then lagged 11 s after one kill and **26 s** after another, where it had been 48. The long polls of that wait counted as an outage, so a new puller ended the attempt, and the next waited anew.
-They count no more.
+They count no more, and one run then had 15 s at most, which is the roster's 5 s and that wait.
 
 While a runner of `ef3b092d` is listed, all go by hashing alone, since it would leave a part to a runner that had declined it.

@@ -130,6 +130,6 @@ The table's whole runs had the rule's first form. With the final one, a run of 4
 In the run of 13.5 s, the plain stream fell behind before the scan began and had caught up by 30 s. The median subscription stayed at 1.6 s.
 We narrowed the rule for that, but it may not have been the cause: in the last two runs no registration met a drain at all. So that failure is not traced.
 
-**On tables,** one run of `scenarios/pullers-fail-tables.yaml` on `215f9ba2` and a quiet host had a lag p99 of 3.3 s. But the newcomer went live only at 220 s, which is 2.09 times its floor, the run did not drain, and 687,000 feeds were opened. That is not traced.
+**On tables,** one run of `scenarios/pullers-fail-tables.yaml` on `215f9ba2` and a quiet host had a lag p99 of 3.3 s. But the newcomer went live only at 220 s, which is 2.09 times its floor, the run did not drain, and 687,000 feeds were opened. [Its backlog outlasts the logs](../placement.md#why-pullers-fail-tables-opened-687000-feeds). A later run opened 449,000, and was as late.
 
 **Scenario.** `scenarios/known/pullers-fail-in-scan.yaml`. No small test can show this, since it takes heirs whose processors or disk are really full.

@@ -19,6 +19,16 @@ Its keys move only after three checks that say "over capacity", each with an ans
 
 **Mostly fixed.** Streams, keys and merged streams now [go where they are fresher](../placement.md), and the statuses name the slow puller. That page has every run.
 
-**Open.** A plain consumer whose stream a puller with a quarter of its CPU merged reached 5.2 s before it was sent away. With a fifth of the packets lost, new tables took lag to 7 s, and the fix for that has not been played at full size.
+**Open.** With a quarter of its CPU, a puller's plain consumers reached 5.2 s at full size before they were sent away. With a fifth of the packets lost, new tables took lag to 7 s.
+Both have had fixes since. These are the later runs, at a tenth of the size, on five cores, with the fault from 25 to 59 s of 60:
+
+| Fault | Lag p99 | Longest lag | Cores withheld |
+|---|---|---|---|
+| 40% of its CPU | 2.3 s | 2.6 s | 1% |
+| 25% | 4.1 s | 4.5 s | 25% |
+| 20% of packets lost, twice | 2.9 and 3.7 s | 3.3 and 4.0 s | 4 and 7% |
+
+At full size, just before the last fixes and on a host that withheld a quarter of its cores, the p99 was **5.6 s** with 25% of the CPU and 4.2 s with the loss. Both runs were invalid.
+A read of history also [stays on a thin path](../placement.md#two-seeds) if the live changes fit it.
 
 **Scenario.** `scenarios/slow/starved-puller.yaml`, and `scenarios/slow/lossy-puller.yaml` with its `share` raised to 0.2. No test asserts a speed.
