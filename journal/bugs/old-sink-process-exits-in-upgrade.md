@@ -8,7 +8,7 @@ In the same runs, four of the six pullers took 40 to 58 s from their signal to t
 **Cause.** The format rises when no member of the cluster is old, and such a process is no member.
 
 **Fix.** The sinks' roster counts too, where an old runner lacks `judges`. Both seeds then got through their upgrades, and 82004 passed.
-Seed 82002 had no wrong row, and one refusal: the check made a second webhook beside one from before the upgrade, which can have no `receiver`.
+Seed 82002 had no wrong row, and one refusal: the check made a second webhook beside one from before the upgrade, which can have no `receiver`. With the check mended, it passed.
 
 **The slow stops are the drain's own wait.** A goroutine dump of an old puller, 30 s after its signal, showed it with no slices and waiting for its last legs.
 Those of the check's stalled, paused and late consumers leave one by one, and each gives the rest another 15 s, as [the manual](../../docs/internals/cluster.md#what-happens-when) says. The other pullers were 2 s behind meanwhile.
