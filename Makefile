@@ -78,7 +78,7 @@ lint:
 # Needs buf, protoc, protoc-gen-go, protoc-gen-go-grpc and protoc-gen-grpc-gateway.
 generate:
 	buf generate
-	protoc -I api/fairfeed/v1 --python_out=python/fairfeed --pyi_out=python/fairfeed fairfeed.proto
+	protoc -I fairfeed=api/fairfeed/v1 --python_out=python --pyi_out=python fairfeed/fairfeed.proto
 
 # A release archive, into dist/. Set GOOS and GOARCH for another platform.
 dist:

@@ -15,4 +15,6 @@ The test meant to wait for the record, but it read an export, which asks the sto
 | Survey the keys at `create` | It lists 450,000 shards, and misses the tables that come later |
 | Store an id from PD's allocator at each create and seek. A shard at version 1 with a later id is a rebuilt one | It needs no record, and has no window. But it replaces the record in stored exports too, and an id means nothing in another store, or after PD is restored |
 
+No option is complete. The rebuilt shard is empty, so PD may merge it away while no puller runs, and no sign of the loss is left then.
+
 **Test.** `tables.TestAShardThatIsLostBeforeItsSplitIsRecordedFailsItsSubscription`, an expected failure.

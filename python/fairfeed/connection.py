@@ -1,6 +1,7 @@
 """Calls to one of several pullers or gateways, with TLS and a token."""
 
 import os
+import re
 import threading
 from collections.abc import Generator, Sequence
 from pathlib import Path
@@ -34,16 +35,23 @@ def read_text(path: str) -> str:
     return Path(path).read_text(encoding="utf-8-sig").strip() if path else ""
 
 
+def address_of(url: str) -> str:
+    if not (found := re.fullmatch(r"(?:https?://)?([^/\s]+:\d+)/?", url)):
+        raise ValueError(f"server {url!r} is not HOST:PORT")
+    return found[1]
+
+
 class Connection:
     """Talks to one server at a time."""
 
     def __init__(self, server: str | Sequence[str] | None, tls: bool | None, ca: File | None, token: str | None, token_file: File | None) -> None:
         listed = setting(server, "SERVER").split(",") if server is None or isinstance(server, str) else server
-        self._servers = [address.strip() for address in listed if address.strip()] or ["127.0.0.1:7480"]
+        urls = [url.strip() for url in listed if url.strip()] or ["127.0.0.1:7480"]
+        self._servers = [address_of(url) for url in urls]
         authority = read_text(setting(ca, "CA"))
         if tls is None:
             tls = setting(None, "TLS").lower() not in ("", "0", "f", "false")
-        self._credentials = grpc.ssl_channel_credentials(authority.encode() or None) if tls or authority else None
+        self._credentials = grpc.ssl_channel_credentials(authority.encode() or None) if tls or authority or urls[0].startswith("https://") else None
         self._token, self._token_file = setting(token, "TOKEN"), "" if token else setting(token_file, "TOKEN_FILE")
         self._authorization()  # so that a missing file is told at once
         self.patience_s = SILENCE_S

@@ -16,6 +16,9 @@ class Layout:
         self.table = table
         self.columns = {column.name: (i, values.reader(column)) for i, column in enumerate(table.columns)}
 
+    def __reduce__(self) -> tuple[type, tuple[api.Table]]:
+        return Layout, (self.table,)  # Its readers cannot be pickled.
+
 
 class Row(Mapping[str, Any]):
     """A change of one row: its columns by name, each converted when it is read. A delete has the row that it removed."""

@@ -1,5 +1,6 @@
 """What a real cluster cannot be made to do on cue. test/tables has the rest."""
 
+import pickle
 import queue
 import threading
 import time
@@ -125,3 +126,13 @@ class StreamTest(unittest.TestCase):
         with self.assertRaisesRegex(fairfeed.Error, "events"):
             list(fairfeed.subscribe("s", server=puller.address))
         self.assertEqual(puller.acked.qsize(), 0)
+
+    def test_a_row_can_go_to_another_process(self) -> None:
+        puller = Puller(self, [*opening(7), rows(5)])
+        with fairfeed.subscribe("s", server=f"http://{puller.address}/") as stream:
+            row = pickle.loads(pickle.dumps(next(iter(stream))))
+        self.assertEqual((row.table, dict(row)), ("t", {"n": 5}))
+
+    def test_a_server_that_is_no_address_is_refused(self) -> None:
+        with self.assertRaisesRegex(ValueError, "HOST:PORT"):
+            fairfeed.subscribe("s", server="127.0.0.1")
