@@ -16,7 +16,7 @@ One goroutine sorted, decoded and encoded all of a part's rows, so a sink used u
 ## Measured
 
 Six cores of a quiet host for the store, one puller and the reader, in three alternating runs. Kafka is a stand-in that discards, with `readers=events` for changes. Rows have 200 bytes.
-Every run's rows were counted. Other sinks ran on other cores meanwhile.
+Every run's rows were counted, and on a snapshot of 200,000 the two builds' HTTP, records and files had equal digests. Other sinks ran on other cores meanwhile.
 
 | Thousands of rows a second | `ef3b092d` | `d528a176` | Gain | Must | Puller's µs a row, and cores |
 |---|---|---|---|---|---|

@@ -18,6 +18,8 @@ Two of five typical TiCDC changefeeds rename tables on the way, or ignore delete
 | **No audit and no `verify`** | They sum digests by bucket, so extra rows make every bucket differ |
 | **It can never skip less** | The copy would then pass for a mirror |
 
+With a process of `ef3b092d` among the runners, a create was refused. When such a process took an existing sink over, the sink stopped and wrote nothing.
+
 ## What others found
 
 - A deleted key that came again stopped a replica whose primary key is not clustered.
