@@ -1,6 +1,7 @@
 package puller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -41,8 +42,8 @@ func (z zone) Origin(ranges keys.Set, progressTS uint64, insists bool, hasCopy f
 	p := z.p
 	pullers := p.sliceAt(ranges[0].Start).Pullers
 	owner, heir := p.health.Of(pullers[0]), slices.Contains(pullers, p.config.Advertise)
-	state := p.standby.Load()
-	offered := state != nil && len(ranges.Subtract(state.offered)) == 0
+	state := cmp.Or(p.standby.Load(), new(standbyState))
+	offered := len(ranges.Subtract(state.offered)) == 0
 	switch {
 	case pullers[0] == p.config.Advertise, heir && (insists || owner.Gone || (offered || owner.Late()) && hasCopy()):
 		return "", nil
@@ -50,6 +51,8 @@ func (z zone) Origin(ranges keys.Set, progressTS uint64, insists bool, hasCopy f
 		return "", nil
 	case owner.Late():
 		return "", status.Errorf(codes.Unavailable, "the puller is no proxy for %s, which is late or gone", pullers[0])
+	case !state.takesNearReaders || p.health.Of(p.config.Advertise).Saturated:
+		return "", status.Error(codes.Unavailable, "the puller is no proxy while it recovers its own shards or has no room")
 	}
 	return pullers[0], nil
 }

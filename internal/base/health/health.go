@@ -23,7 +23,7 @@ type Health struct {
 	Saturated bool
 	// Congested lists the hosts to which its changes have just had to wait for the network.
 	Congested []string
-	// Scanning says that it has read a page of a snapshot in the last few seconds.
+	// Scanning says that it has read a page of a snapshot lately.
 	Scanning bool
 	// Gone says that it refuses heartbeats, or has long left them unanswered.
 	Gone bool

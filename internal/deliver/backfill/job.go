@@ -28,8 +28,9 @@ import (
 // pollInterval is how often a job looks at what raises no event: back-offs, silent nodes and its share of memory.
 const pollInterval = 100 * time.Millisecond
 
-// scanningFor outlasts a job's pauses. Other zones then take over its zone's slots, which for a shorter wait would not be worth the bytes.
-const scanningFor = 5 * time.Second
+// Other zones take over a zone's slots once its pullers have had no page for scanningFor. Pullers' shares of a snapshot
+// always differ, and a shorter tail is not worth the bytes. See journal/zone-bytes.md.
+const scanningFor = 15 * time.Second
 
 // Store is the part of tikv.Store that jobs use.
 type Store interface {

@@ -122,7 +122,7 @@ type HeartbeatResponse struct {
 	Congested []string `protobuf:"bytes,3,rep,name=congested,proto3" json:"congested,omitempty"`
 	// It has lately had no room for all of its established streams.
 	Saturated bool `protobuf:"varint,4,opt,name=saturated,proto3" json:"saturated,omitempty"`
-	// It has read a page of a snapshot in the last few seconds.
+	// It has read a page of a snapshot lately.
 	Scanning      bool `protobuf:"varint,10,opt,name=scanning,proto3" json:"scanning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
