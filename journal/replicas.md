@@ -16,7 +16,7 @@ Partitions are a hidden column too. PostgreSQL cannot run MySQL's expressions, e
 ## Unique values that move
 
 `REPLACE` is right as long as the replica's constraints are no stricter than the source's, and loses rows in silence otherwise. So a chunk first deletes each row that gives up a unique value, and then upserts. A collision after that is a real one, and stops the sink. Rows give way only while they are known to be stale. They once did in a replay too, [which lost some](replica-rules.md).
-A transaction that outgrows a chunk has its new rows wait on disk until all its deletes are done.
+A transaction that outgrows a chunk has its new rows wait on disk until all its deletes are done. [A window](replica-window.md) has since replaced the chunks.
 
 MySQL's upsert overwrites whichever row collides, on any index. An assignment that overflows unless the keys are equal prevents that. Two things went wrong:
 

@@ -809,6 +809,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Replicas
 
+- [Many tables outran a replica that was 3 ms away](many-tables-outrun-replica.md)
+- [A replica's own commit outgrew the server's locks](own-batch-outgrows-lock-table.md)
+- [A replica killed its own long `ALTER` at each try](long-ddl-is-killed-at-each-try.md)
+- [A DDL that waited for one report blocked all of a table's readers](waiting-ddl-blocks-all-readers.md)
+- [A divided commit could leave an earlier watermark beside later rows](divided-commit-shows-earlier-watermark.md)
+- [A replica's archive stopped at a key that was deleted and used again](archive-stops-at-a-reused-key.md)
 - [An index that the operator added passed for the sink's own DDL](added-index-passes-for-the-ddl.md)
 - [A table that was taken over lost rows to its collation](adopted-collation-loses-rows.md)
 - [An adopted replica was moved to empty tables under a watermark](adopted-replica-moves-to-empty-tables.md)

@@ -8,6 +8,6 @@
 
 **Fix.** The error says to raise `max_locks_per_transaction`. The sink still retries, since the locks may be others'.
 
-**Cost.** None.
+**Cost.** None. The sink has since learned to [divide its own commits](own-batch-outgrows-lock-table.md).
 
 **Test.** `test/replicas.TestRules`, "a lack of locks is waited out with a remedy".

@@ -33,7 +33,7 @@ var windowCases = map[string]func(*replica){
 		counter := r.newFuse(r.T)
 		r.via = counter.address
 		w := r.running()
-		for ts := uint64(16); ts == 16 || counter.requested("") > count/2; ts++ { // The tables get their marks.
+		for ts := uint64(16); counter.requested("table_comment") > 0; ts++ { // The tables get their marks.
 			sinktest.Must(r, r.goOn(w, at(ts)))
 		}
 		sinktest.Must(r, r.goOn(w, at(1000, changes...)))
