@@ -234,20 +234,20 @@ func (f folder) compact(ctx context.Context, all []*file, columns []files.Column
 
 func (f folder) rewrite(ctx context.Context, c contents, group []*file, columns []files.Column, sequence int64) ([]*file, error) {
 	out := f.newCutter(ctx, columns, contentData, sequence)
-	err := out.end(f.scan(ctx, c, group, columns, func(values []parquet.Value) error { return out.write(values...) }))
+	err := out.end(f.scan(ctx, c, group, fanIn, columns, func(values []parquet.Value) error { return out.write(values...) }))
 	return out.written, err
 }
 
-// scan visits the living rows of up to fanIn data files, in the order of their keys.
-func (l *lake) scan(ctx context.Context, c contents, group []*file, columns []files.Column, visit func([]parquet.Value) error) error {
+// scan visits the living rows of up to fanIn data files. It merges atOnce of them, in the order of their keys.
+func (l *lake) scan(ctx context.Context, c contents, group []*file, atOnce int, columns []files.Column, visit func([]parquet.Value) error) error {
 	dead, err := l.findDead(ctx, c, group, nil)
-	if err != nil {
-		return err
+	for ; len(group) > 0 && err == nil; group = group[min(atOnce, len(group)):] {
+		err = l.merge(ctx, group[:min(atOnce, len(group))], columns, func(r *cursor) error {
+			if dead[r.file].has(r.position) {
+				return nil
+			}
+			return visit(r.row)
+		})
 	}
-	return l.merge(ctx, group, columns, func(r *cursor) error {
-		if dead[r.file].has(r.position) {
-			return nil
-		}
-		return visit(r.row)
-	})
+	return err
 }

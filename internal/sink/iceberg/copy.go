@@ -95,8 +95,9 @@ func (f *frozen) Scan(tableOf func([]byte) *fairfeedv1.Table, visit func(*destin
 			return fmt.Errorf("table %s has other columns than the store's", e.name)
 		}
 		c := contentsOf(filesOf(manifests))
-		for group := range slices.Chunk(c.data, fanIn/4) { // A comparison has less memory than a compaction.
-			if err := f.scan(f.ctx, c, group, stored.columns(table), func(values []parquet.Value) error {
+		for group := range slices.Chunk(c.data, fanIn) {
+			// A comparison needs no order, and has less memory than a compaction.
+			if err := f.scan(f.ctx, c, group, 1, stored.columns(table), func(values []parquet.Value) error {
 				visit(new(entryOf(table, values, &content)))
 				return nil
 			}); err != nil {

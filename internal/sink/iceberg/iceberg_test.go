@@ -139,7 +139,7 @@ func (f *fixture) read(l *lake, s snapshot) map[int64]string {
 	must(f, err)
 	notes, c := map[int64]string{}, contentsOf(filesOf(manifests))
 	for group := range slices.Chunk(c.data, fanIn) {
-		must(f, l.scan(f.Context(), c, group, stored.columns(f.tables[0]), func(values []parquet.Value) error {
+		must(f, l.scan(f.Context(), c, group, 1, stored.columns(f.tables[0]), func(values []parquet.Value) error {
 			if _, twice := notes[values[0].Int64()]; twice {
 				f.Errorf("row %v is there twice", values[0])
 			}
