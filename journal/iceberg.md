@@ -26,6 +26,29 @@ The file sink gave the trial's lake 4,183 files in 17 minutes, and a rule that e
 - **The namespace `_fairfeed`.** SeaweedFS refuses one that begins with `_`.
 - **Spark does not pass its input on to Python,** so the tests' reader takes its queries from a socket.
 
+- **An idle table that somebody removed** stayed missing under a moving watermark, until its next write. Each is now inspected at every sixth flush.
+- **A column named `_file`** broke Spark's `SELECT *`. Reserved names get a further `_`.
+
+## Measured
+
+One run each, on cores that others kept busy (a load of 55 to 230 on 32), to a local folder. The process both pulls and writes. Rows have 200 bytes, and `verify` found each copy equal.
+
+| | Goal | Measured |
+|---|---|---|
+| `BenchmarkIcebergLag`: 100,000 random changes a second to ten million rows, for two minutes, with the defaults | 30 s | Median 5.6 s, worst 10.8 s, on 1.8 cores |
+| `BenchmarkIcebergSnapshot`: rows for a second of CPU | 1,200,000 | **199,000.** It took 288,000 a second on three cores |
+| A bare writer: the Parquet library alone, with those rows ready in memory | | 661,000 a second on one goroutine |
+| `BenchmarkUpdates`: two million rows of two columns, each updated once | | 385,000 written a second, and 138,000 compacted |
+
+**The snapshot's goal is missed six times over,** and is beyond the library by itself there. In the profile the Parquet writer has 26%, of which 11 points are copying values into its runs. Sorting has 12%, decoding 8%, converting 6%, the sink's stream 12%, and pulling most of the rest.
+No one step is large. To come near, rows must go from their stored bytes straight into a column's page, and pages of a scan, which are sorted already, must be merged and not sorted.
+
+Compaction has little slack at the lag's goal if every row is rewritten, and the two minutes do not show that it keeps up for hours. It reads each row group's keys with one request, in turn, so on a distant bucket it will be slower still. No bucket was timed.
+
+`TestDestinationsOutlastTPCCAndKills -soak 20m` played TPC-C with 76 DDLs and bulk statements, and killed a puller every 40 s. SeaweedFS was killed 17 times, OpenSearch 9 and Redis 19. After each five minutes, Spark, a search and Redis gave exactly MySQL's rows: 0.8 to 1.5 million.
+
+Iceberg 1.12's own `CatalogHandlers`, behind a few lines of HTTP, took the commits of ten DDLs with no complaint. No hosted catalog was tried.
+
 ## The size
 
 It has 2,700 lines, where 2,000 were planned. About 700 are Iceberg's formats and catalogs, and 600 compaction and expiry.

@@ -16,7 +16,22 @@ The trial fed an index through a webhook and 29 lines of glue, and a wider `DECI
 | **The sink maps the columns** | A dynamic mapping takes a `DOUBLE` of 1 for an integer, a decimal for text, and text that begins as a date for a date |
 | **A watermark follows a refresh** | Otherwise it would speak of `GET` and not of searches |
 
-A row can still come back for a moment: a new owner repeats a put whose delete the server has forgotten, before it repeats the delete. Both are above the watermark. Netting the whole replay would end that.
+A row can [still come back for a moment](bugs/deleted-document-returns-in-a-replay.md).
+
+A trial by another model found that an `INT` which became a `DECIMAL` stayed mapped as `long`. The server cut the fractions off, searches were wrong, and `verify` agreed, since it reads `_source`. The sink now marks its own mappings, and stops when one no longer fits.
+
+## Measured
+
+`TestSearchRates`, with sysbench's rows, two connections and one shard, on cores that others kept busy. The sink's time runs from the command to the watermark, with a refresh each second for changes. The bare writer refreshes once. **The goal of 80% is missed.**
+
+| | Snapshot | Changes |
+|---|---|---|
+| At first, 150,000 rows, a cold server | 31% | |
+| With a flush each second and not five, and the refresh beside the rows. 200,000 rows, a load of 60, three runs | 63, 58, 61%, at 10,000 to 12,000 rows a second | 53, 57, 52% |
+| The same with 500,000 rows, a cold server and a load of 130 to 190 | 32% | 64% |
+
+The two changes were not timed apart. Given to the bare writer one at a time, the sink's fields, its versions with the alias, and the statuses in the answer each cost less than the noise, and all together 5% in the steadier of two runs.
+So the gap is the sink's. The server's two writing threads were busy two thirds of the time: each flush drains the lanes and then waits for the state's own write. Storing a position behind the rows, with no drain, is the next step, and belongs in the driver.
 
 ## Verify
 

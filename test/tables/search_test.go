@@ -2,6 +2,7 @@ package tables
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,8 +15,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/sink"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
@@ -161,7 +168,7 @@ func TestOpenSearch(t *testing.T) {
 	defer each.Wait()
 	for name, play := range map[string]func(searchCase){
 		"types": searchCase.mapEveryType, "refused": searchCase.meetAStrictMapping, "lost": searchCase.loseAnIndex,
-		"verified": searchCase.verifyAndRepair, "back": searchCase.seekBack,
+		"verified": searchCase.verifyAndRepair, "back": searchCase.seekBack, "replayed": searchCase.repeatAPut,
 	} {
 		each.run(name, func(t *testing.T) { play(searchCase{refillCase{topics{front: f}, f.createDatabase(t, name)}, s, dir}) })
 	}
@@ -278,6 +285,25 @@ func (c searchCase) seekBack() {
 	c.mustEqual()
 	c.ask("seek", fmt.Sprint("--force --to ", before))
 	c.mustEqual()
+}
+
+// The first owner writes a row and deletes it. The second has come only as far as the put.
+func (c searchCase) repeatAPut() {
+	c.search.do("PUT replayed", `{"settings": {"gc_deletes": "0s"}}`)
+	put := sinktest.Row(1, 1, "gone", 2)
+	remove := change.Change{Key: put.Key, PreviousValue: put.Value, CommitTS: 3, Op: fairfeedv1.Change_DELETE}
+	for _, changes := range [][]change.Change{{put, remove}, {put}} {
+		w := sinktest.Open(c.t, must(sink.Parse("opensearch://"+c.search.address+"/replayed?timeout=1m")), destination.Environment{}, sinktest.Part(1))
+		w.Begin(1)
+		check(c.t, w.(destination.TableWriter).Define(sinktest.Listing(sinktest.Table(1, "a"))))
+		check(c.t, errors.Join(w.Write(slices.Values(changes)), w.Flush(destination.Checkpoint{})))
+		time.Sleep(2 * time.Second) // The server's clock for deletes is coarse.
+	}
+	var wrong error
+	if document, err := c.search.try("GET replayed/_source/1", ""); err == nil {
+		wrong = fmt.Errorf("the deleted row is back: %s", document)
+	}
+	testtool.KnownIssue(c.t, "deleted-document-returns-in-a-replay", wrong)
 }
 
 func (c searchCase) verifyAndRepair() {
