@@ -47,6 +47,7 @@ In two of the three, registering was over within 15 s. The rest was the cluster 
 | A hand-over or a return waits until the owner's late legs are within the successor's log | Not measured alone. Without it, `million-changes` read 9 GB of hot shards again, and a return in `two-million-shards` 125,000 shards |
 | A piece does not leave a puller that repairs it for another that would too | At an eighth of `hot-range`, one repair had been cancelled over ten times in 2 s |
 | No second copy is taken up while an established stream waits at a gate. An heir with no copy and no CPU declines a reader that does not insist | Not measured alone. In `start-never-ends`, a leg that was silent for 1.5 s had queued 80,000 more registrations |
+| Nor is one while a large range is still being looked up | Not measured. The rest of such a range counts as one shard, so 99% seemed live |
 | One reconnection is served from the log, though that has no watermark | Not measured alone. It had cost reads of 25,000 shards that took over 37 s |
 | While an established stream waits, live work bears a queue of 25 ms, and not 5 | Pullers that catch up use 0.9 to 1.0 of their core, where they used 0.8 to 0.9 |
 | PD's hot shards register first, and in no crowd | The eighth: 14.0 s to 10.5 and 12.4 s. The work that waited at a node fell from 247 ms to 69 and 65, so the scan cap holds |
@@ -65,7 +66,39 @@ Together, on one puller with half of `start-never-ends` and 170,000 changes a se
 | `7d0d454a` | 21.0, 12.2, 12.4 s | 20.5, 13.7, 14.1 s |
 | `5e2f8188` | 8.0, 7.8, 10.1 s | 10.0, 9.9, 11.8 s |
 
-RUNS
+## The runs
+
+At full size, on 32 cores. No run that was judged had a wrong row.
+
+| Scenario | Build | The host | Start | Result |
+|---|---|---|---|---|
+| `threefold` | `7d0d454a` | Withheld 2% | Not in 75 s | |
+| `threefold` | Before the first cut's change, and the loopback's | Withheld 3%, and a third slower for most of the run | **158 s** | Stopped at 100 s. Lag was 16 s for a minute |
+| `threefold` | `294b1cc7` | Quiet | 21.8 s | Keeps its promises. Lag p99 3.9 s, and live in 1.36 times the floor, so it misses its goals |
+| `two-million-shards` | `7d0d454a` | Withheld 4% | Not in 70 s | |
+| `two-million-shards` | As the second `threefold` | Quiet | 62.9 s | Stopped. Those who returned stayed 80 s behind, beside a lab that was 93% busy |
+| `two-million-shards` | `294b1cc7` | Quiet | 26.7 s | **Invalid,** since the lab's cores were full. The heaviest of the others lagged **33 s,** and the rest 6.8 s at most |
+| `hot-range` | `7d0d454a` | Withheld 2% | Not in 40 s | |
+| `hot-range` | `294b1cc7` | Quiet | 6.0 s | Lag p99 1.86 s |
+| `start-never-ends`, four side by side | As the second `threefold` | Withheld 3% | **None in 65 s** | The load did not fit |
+
+**`threefold`'s lag is its second copies' doing.** It was 1.2 to 1.5 s, but for one peak of 2.1, until the pullers took those up again at 124 s. It was then 4.4 s for as long as they took to give them up.
+The keeper prices a copy's changes, and not its registrations, which take two cores of a puller at the pace that the store allows. Pacing them by the free cores is the next thing to try. It must still end before a scan begins, which holds them for minutes.
+
+These ran once each on five busy Xeon cores, with new seeds:
+
+| Scenario | Result |
+|---|---|
+| `high-stays-fresh` | Passes, with 2.8 s at most. An earlier run was invalid, since the lab's cores were full |
+| `links-shrink` | Passes: longest lag 44 s, and live in 78 s |
+| `thin-links` | Lag p99 0.74 s. **One status of 30 falsely blamed the inbound link,** as the scan began. Not traced. A second run of that seed had no false status, but was live in 57 s and not 40. `7d0d454a` beside it had none, and took 40 s |
+| `tight-cpu`, `false-pressure` | Pass |
+| `uneven-links`, `paths/consumer-link` | Keep their promises, and each misses a goal: 1.37 times what the spare capacity allows, and a lag p99 of 3.0 s |
+| `mass-return`, two runs | The others' p99 was 4.0 s in both. Those who return were fresh after about 40 and 37 s, as before |
+| `starvation`, `slow-takeover` | Pass: a longest wait of 184 s, and a longest lag of 2.0 s |
+| `inbound-bound` | Passes. In an earlier run something outside killed a node |
+
+In `mass-return` the core is now full meanwhile, and over half of it goes to 83,000 reads of history. A catch-up with the first registration would cost a ninth of that, and [delay the others](those-behind.md).
 
 ## Not built
 

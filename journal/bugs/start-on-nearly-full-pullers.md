@@ -6,6 +6,8 @@
 
 **Cause.** A start must register every shard with what the live changes leave, and that is probably under a fifth of the core here. [The loops that took the rest](../being-late.md) are gone, so what is left is likely the price of a change and of a registration. The two failures were not traced.
 
-**Open.** Nothing was gained on the steady price. Registrations do not yet queue as ranges.
+**Partly fixed.** [Where the time goes](../starts.md) is now measured. With half of the scenario on one puller and 170,000 changes a second, a start takes 7.8 to 10.1 s, where it took 12.2 to 21.0.
+
+**Open.** Four runs side by side on one host carried only 320,000 changes a second, and none started. Only a lower price for a change can mend that.
 
 **Scenario.** `scenarios/overload/start-never-ends.yaml`. No small test can show this, since it takes pullers whose cores are full.

@@ -40,8 +40,9 @@ The limit on probes was dropped. It brought no recovery, and the one run of [a l
 
 In the last, second copies were looked up before keys that streams awaited, which is mended. Slices also moved during the start, and a newcomer then has to read from the store what its new owner lacks. That was not traced.
 
-**Open.** Readers have since learnt to yield by their work, which took a small start from 28 s to 11, in one run each. No quiet machine has played either scenario since.
+On `215f9ba2` and a quiet host, one run started in 20.7 s. Its lag p99 was 5.6 s, and the newcomer took 1.79 times its floor.
 
-On `215f9ba2` and a quiet host, one run started in 20.7 s. Its lag p99 was 5.6 s, and the newcomer took 1.79 times its floor, so the scenario still fails.
+**Open.** [A start no longer turns its backlog into reads of the store](../starts.md). On `294b1cc7` and a quiet host, one run started in 21.8 s and kept its promises, with a lag p99 of 3.9 s. All of that lag came from second copies that were taken up, and did not fit.
+On a host that slowed each core by a third, a slightly earlier build took 158 s to start, and then lagged 16 s. Live changes there left an eighth of the cores.
 
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.
