@@ -31,7 +31,7 @@ It is stricter than the two allowed leaks: the copy that an online schema change
 
 CI plays 1,000 histories. `go test ./internal/tidb/view -run RandomHist -histories 100000` takes about six minutes on four cores, and passes: 3.1 million commits, 780,000 commands, 82,000 stops, 35,000 seeks after lost history and 40,000 online schema changes that had to pass. Other seeds may well find more. Eight faults of the product first showed beyond history 15,000, so run it after any change of the package.
 
-Seeds 200,001 to 206,000 did find [one more](bugs/flashback-returns-a-released-column.md), and 300,001 to 400,000 [six](bugs/flashbacks-and-replays-send-withheld-data.md). All of those now pass. **At one in 15,000, new seeds should be expected to find more.**
+Seeds 200,001 to 206,000 did find [one more](bugs/flashback-returns-a-released-column.md), and 300,001 to 500,000 [seven](bugs/flashbacks-and-replays-send-withheld-data.md). All of those now pass. **At one in 30,000, new seeds should be expected to find more.**
 
 In a subscription that does not withhold, it takes values that enter from outside the rules for public.
 

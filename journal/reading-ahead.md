@@ -78,6 +78,12 @@ Each is one run. The first four are of [typed-latency.yaml](scenarios/typed-late
 | Three DDLs in all | Default | **0.74 s** | **1.55 s** |
 | The same | By table | 83 ms | **1.85 s** |
 
-Lag missed its goal of 1.5 s in short peaks. They were [missed rounds](missed-rounds.md) of a new table's shards, and of any catch-up with an insert. With that mended, ten truncations and then five new partitions of 350 shards made none, at a tenth of the size. One earlier new partition made a peak of 1.67 s, which was not traced.
+Lag then missed its goal of 1.5 s in short peaks. They were [missed rounds](missed-rounds.md) of a new table's shards, and of any catch-up with an insert. With that mended, ten truncations and then five new partitions of 350 shards made none, at a tenth of the size. One earlier new partition made a peak of 1.67 s, which was not traced.
+
+| `larkspur-tables` on 32 quiet cores | Commit to receipt, p99 | Lag p99 | Going live, over the floor |
+|---|---|---|---|
+| `161b43ef`, default | 0.73 s | 1.79 s | 1.18 |
+| `78f72da6`, default | **0.70 s** | 1.29 s | 1.17 |
+| The same, by table | 37 ms | 1.28 s | 1.17 |
 
 With one puller of the release beside a new one, and two DDLs a second on the streams' own tables, all 2.5 million rows were right in each order, in one run each. Rows then wait as before: 1.05 and 0.86 s.

@@ -727,7 +727,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Security
 
 - [A flashback brings back a column that a command released in silence](flashback-returns-a-released-column.md)
-- [Six rare histories of flashbacks, replays and shadow tables sent withheld data](flashbacks-and-replays-send-withheld-data.md)
+- [Seven rare histories of flashbacks, replays and shadow tables sent withheld data](flashbacks-and-replays-send-withheld-data.md)
 - [A partition that was loaded through an excluded table brings that table's hold along](loaded-partition-revives-exclusion.md)
 - [After the remedy for an exchange, a table with no partitions stops the stream again](remedy-stops-again-at-unpartitioned-table.md)
 - [A copy is sent if most of its original's rows have changed since](changed-copy-passes-for-own.md)

@@ -700,6 +700,7 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"rules that begin to withhold replay an earlier table":  364814,
 		"a replay reaches the shadow table of one that is gone": 376257,
 		"a replay begins just before a flashback":               380297,
+		"rules come to match a table that is gone":              447048,
 	} {
 		t.Run(name, func(t *testing.T) { playHistory(seed, make(map[string]int), t.Fatalf) })
 	}

@@ -445,7 +445,7 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 		entry := terms(version.entry)
 		if !v.sent && !version.isKnown && !isToolsTable(v.name) && r.tables().Matches(splitName(v.name)) {
 			entry.Waits = cmp.Or(entry.Waits, notListedThen) // So that statuses can name it.
-		} else if v.sent == byName.sent && (!v.sent || v.reveals(byName)+byName.reveals(v) == "" && len(entry.Aliases) == 0) {
+		} else if v.sent == byName.sent && len(entry.Aliases) == 0 && (!v.sent || v.reveals(byName)+byName.reveals(v) == "") {
 			continue
 		}
 		entry.Name, entry.Id, entry.SinceTs, entry.UntilTs = v.name, v.table.Id, version.since, version.until
