@@ -32,7 +32,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A cold start is slow, or does not end, where live changes nearly fill the pullers](start-on-nearly-full-pullers.md)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
 - [A puller that is starved of CPU, or loses packets, takes lag past 5 s](slow-puller-keeps-its-keys.md)
-- [Among 200,000 tables or more, a lost puller or a new table can hold streams up for over 10 s](create-stalls-on-a-million-tables.md)
+- [Among a million tables, streams can stall for over 5 s](create-stalls-on-a-million-tables.md)
 
 ### Streams that hold up others
 

@@ -1,16 +1,12 @@
-# Among 200,000 tables or more, a lost puller or a new table can hold streams up for over 10 s
+# Among a million tables, streams can stall for over 5 s
 
-**Found by** the lab's runs with [a million tables](../lab-tables.md#a-million-tables). At first a `create` among them did not return in 200 s. [That is mended](../a-million-tables.md), and these remain.
+**Found by** the lab's runs with [a million tables](../lab-tables.md#a-million-tables). At first a `create` among them did not return in 200 s, and then a lost puller held streams up for 16 s among 200,000. [Those are mended](../a-million-tables.md), and this remains.
 
-**How it shows.** Each was seen in one or two runs, and no row was wrong.
+**How it shows.** In one run on 32 quiet cores, which was stopped before its rows were judged, streams stalled for 5.0 and 7.7 s under 100 DDLs a second, and the newcomer's scan stood at 97% for 30 s. On three machines an earlier build lagged by 25 to 100 s.
 
-| Scenario | Miss | What is known |
-|---|---|---|
-| `many-tables` | Lag reached 16 s after a puller was killed, and the analyst was not live by 180 s | Pullers used 1.5 of their 2 cores. About 61,000 feeds were opened, which fits heirs that had no second copy. The analyst then read those shards' history at the pace of a full CPU |
-| `million-tables`, on a host that withheld 20% | Streams stalled for 10 s after truncations | The new tables waited for routes. The router takes ranges in order of time, and second copies or a moved slice put one there for each table |
+**Tried.** Since that run, picking a leg's changes, probes and the start's plans no longer pass over all tables, and a new table's shard that misses a round is registered again. Among 300,000 tables lag p99 is then 2.4 s. **A million have not been played since.**
 
-**Tried.** Each route cost about 90 µs under the feed's mutex, most of it in retracting the log's stamps. That is now done once for each batch, and neither scenario has been played since.
+**Open.** The stalls were not traced. Left to try: routes for the keys that streams read before all others.
+In `many-tables` the newcomer also took 2.86 times its floor, with the pullers' two cores full.
 
-**Open.** Left to try: routes for the keys that streams read before all others, and second copies that a scan's CPU does not keep out.
-
-**Scenario.** `scenarios/extremes/many-tables.yaml` and `scenarios/extremes/million-tables.yaml`. No small test can show this, since it takes that many tables.
+**Scenario.** `scenarios/extremes/million-tables.yaml`. No small test can show this, since it takes that many tables.
