@@ -29,7 +29,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A burst that begins behind a backlog can fill a node's memory for feeds](burst-behind-a-backlog.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
-- [A cold start is slow, or does not end, where live changes nearly fill the pullers](start-on-nearly-full-pullers.md)
 - [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
 - [A puller that is starved of CPU, or loses packets, takes lag past 5 s](slow-puller-keeps-its-keys.md)
 - [Among a million tables, streams can stall for over 5 s](create-stalls-on-a-million-tables.md)
@@ -129,6 +128,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Behind a huge transaction, a shard's history was read again at once](history-read-again-behind-huge-transaction.md)
 - [A sudden burst that slowed every puller could fill a node's memory for feeds](burst-fills-the-nodes-quota.md)
 - [Pullers that a burst had put behind stayed behind](burst-never-recovers.md)
+- [A cold start was slow, or did not end, where live changes nearly filled the pullers](start-on-nearly-full-pullers.md)
 - [700 MB/s of wide rows on a hot range never ended a cold start](hot-range-never-starts.md)
 - [Once its processors were full, a cluster with many consumers never recovered](overloaded-cluster-never-recovers.md)
 - [A scan that a DDL brought was overdue at once](ddl-scan-is-overdue-at-once.md)
