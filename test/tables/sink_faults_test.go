@@ -65,12 +65,14 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 func (f *front) startSinks(t *testing.T, dir string) *proc.Process { return f.serve(t, "only", dir) }
 
 func (f *front) serve(t *testing.T, sinks, dir string) *proc.Process {
-	address := proc.NewAddress()
+	address, log := proc.NewAddress(), filepath.Join(t.TempDir(), "log")
 	host := must(proc.StartLogged(exec.Command(filepath.Join(bin, "fairfeed"), "serve", "--pd", f.pd, "--listen", address,
-		"--sinks", sinks, "--sink-dir", dir, "--data-dir", t.TempDir()), filepath.Join(t.TempDir(), "log")))
+		"--sinks", sinks, "--sink-dir", dir, "--data-dir", t.TempDir()), log))
 	t.Cleanup(func() {
+		if err := host.Unprompted(); err != nil {
+			t.Errorf("the process at %s ended by itself: %v\n%s", address, err, proc.LogTail(log))
+		}
 		host.Kill()
-		<-host.Done()
 	})
 	await(t, "a process runs sinks", func() bool {
 		response, err := http.Get("http://" + address + "/readyz")
