@@ -160,7 +160,7 @@ func TestAColumnThatIsLeftOutLeavesByNoInterface(t *testing.T) {
 	s.run("CREATE TABLE users (id INT PRIMARY KEY, ssn VARCHAR(20) DEFAULT 'SECRET0' UNIQUE, age INT); INSERT INTO users VALUES (1, 'SECRET1', 30), (2, 'SECRET2', 3)")
 	s.landed()
 	f.expect(t, `! fairfeed subscription create bad --table 'shop.*' --columns '!snn'`, `has a column "snn"`)
-	f.expect(t, `! fairfeed subscription create bad --table 'shop.*' --where "ssn LIKE 'a%'"`, "only comparisons")
+	f.expect(t, `! fairfeed subscription create bad --table 'shop.*' --where "ssn REGEXP 'a.*'"`, "only comparisons")
 	f.expect(t, `! fairfeed subscription create bad --prefix a --columns id`, "need a subscription to tables")
 	f.expect(t, `printf 'where:\n- shop.users: age > 17\n' >bad.yaml; ! fairfeed subscription create --file bad.yaml`, "in quotes")
 	f.expect(t, `printf 'name: adults\r\ntables: shop.*\r\ncolumns: ["!ssn"]\r\nwhere: age > 17\r\nprevious_values: true\r\n' >adults.yaml
