@@ -466,8 +466,8 @@ The model of withholding passed its first 100,000 histories on `21f59940`.
 
 | Run | Result |
 |---|---|
-| The ten reproductions of slow machines, seed 63201 | Nine hold. One gave no verdict, since another run filled the disk |
-| Seed 63202 | All hold |
+| The ten reproductions of slow machines, seed 63201 | Nine hold. One gave no verdict, since another run filled the disk, and held when it was played again |
+| Seeds 63202 and 63203, each on a later build | All hold |
 | `slow/campaign.yaml`, seed 42013, five times | No wrong row. One was invalid for the full disk, and one passed. Three were fresh only after 31 to 32 s, where a node's slots owed the snapshots 32 s. [Its stall](placement.md#two-seeds) is traced |
 | The same with five pullers, seeds 63311 to 63314 | No wrong row. 63313 failed `fresh_after_faults` in that way, with and without the pullers' zones. With the store's zones too, at a load of 100, the other three failed it, at 36 to 48 s, which was not traced |
 | Seed 43002 in the three campaigns, and 42013 in those of overload | Four pass. One had [a claim of full CPUs](placement.md#two-seeds) that the lab did not confirm |
