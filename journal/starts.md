@@ -82,6 +82,7 @@ At full size, on 32 cores. No run that was judged had a wrong row.
 | `hot-range` | `294b1cc7` | Quiet | 6.0 s | Lag p99 1.86 s |
 | `start-never-ends`, four side by side | As the second `threefold` | Withheld 3% | **None in 65 s** | The load did not fit |
 | `start-never-ends`, ten runs | `78f72da6` | Quiet | 7.0 to 10.7 s | All pass |
+| `burst-then-collapse`, ten runs | `78f72da6` | Not recorded | | All pass. The longest lag was 2.2 to 3.7 s in seven, and **8.7, 12.6 and 15.7 s** in the others, where the goal is 5 |
 
 **`threefold`'s lag is its second copies' doing.** It was 1.2 to 1.5 s, but for one peak of 2.1, until the pullers took those up again at 124 s. It was then 4.4 s for as long as they took to give them up.
 The keeper prices a copy's changes, and not its registrations, which take two cores of a puller at the pace that the store allows. Pacing them by the free cores is the next thing to try. It must still end before a scan begins, which holds them for minutes.
