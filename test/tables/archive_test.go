@@ -67,6 +67,9 @@ func (g replicaRig) keepAnArchive(t *testing.T) {
 			t.Fatalf("the archive has %s, want %s", got, want)
 		}
 	}
+	for _, slip := range []string{"archived.aa", "archivd.*"} {
+		g.expect(t, "! fairfeed subscription create slip --table 'archived.*' --sink '"+g.uri("")+"' --route '"+slip+"=archived.z'", "names no table")
+	}
 	r.create(g.uri(""), "--skip drop --skip delete,truncate --route 'archived.new_*=archived.b'")
 	holds("a1 a2 b5 keyless1")
 	s.run("DELETE FROM a WHERE id = 1; ALTER TABLE a MODIFY n VARCHAR(9); TRUNCATE keyless; INSERT keyless VALUES (2)")
@@ -78,11 +81,12 @@ func (g replicaRig) keepAnArchive(t *testing.T) {
 	s.run("CREATE TABLE new_b (id INT PRIMARY KEY); INSERT new_b VALUES (9)")
 	r.mustStop(`"archived"."b" and "archived"."new_b"`)
 	g.expect(t, "! fairfeed subscription update archived --route 'archived.*=archived.one'", "give both")
+	g.expect(t, "! fairfeed subscription update archived --route 'archived.aa=archived.z'", "names no table")
 	g.expect(t, "! fairfeed subscription verify archived", "is an archive")
 	r.command("update", "--route 'archived.a=archived.z'")
 	holds("a~1 a~2 b2 b~5 keyless~1 new_b9 z2")
 	r.run("CREATE TABLE archived.taken (id INT PRIMARY KEY); INSERT INTO archived.taken VALUES (1)")
-	r.command("update", "--route 'archived.a=archived.z' --route 'archived.c=archived.taken'")
+	r.command("update", "--route 'archived.a=archived.z' --route 'archived.c*=archived.taken'")
 	s.run("CREATE TABLE c (id INT PRIMARY KEY)")
 	r.mustStop("--remove-table archived.c")
 	r.command("update", "--sink '"+g.uri("parts=2")+"'", "archived.a=archived.z", "it skips delete, truncate, drop")

@@ -88,13 +88,13 @@ func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) err
 func (s *Service) checkChange(ctx context.Context, change catalog.Change) error {
 	sub, err := s.cfg.Catalog.Refresh(ctx, change.Name)
 	if err == nil && change.OfRules() {
-		err = s.checkRoutes(ctx, sub.Options().Sink, change.RulesFor(sub).Tables)
+		err = s.checkRoutes(ctx, sub.Options().Sink, sub.Options().Sink, change.RulesFor(sub).Tables)
 	}
 	if err != nil || change.Parts <= len(sub.Parts) {
 		return err
 	}
 	spec := sub.Options()
 	spec.Parts = uint32(change.Parts)
-	_, err = s.checkSink(ctx, spec, sub.ID)
+	_, err = s.checkSink(ctx, spec, sub.ID, spec.Sink)
 	return err
 }

@@ -54,7 +54,7 @@ func (s *Service) previewUpdate(ctx context.Context, req *fairfeedv1.UpdateSubsc
 	spec := sub.Options()
 	spec.Sink = req.GetSink()
 	out := s.preview(ctx, sub, nil)
-	if _, err = s.checkSink(ctx, spec, sub.ID); err == nil && spec.Sink != "" {
+	if _, err = s.checkSink(ctx, spec, sub.ID, sub.Options().Sink); err == nil && spec.Sink != "" {
 		out.Effects = new(fairfeedv1.Effects)
 		out.Effects.Reloaded, err = s.reroutedAt(ctx, sub, spec.Sink)
 	}

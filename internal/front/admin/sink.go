@@ -49,12 +49,12 @@ type Sinks interface {
 	Status(sub *catalog.Subscription) []*fairfeedv1.SinkStatus
 }
 
-// checkSink tries spec's sink, if it has one.
-func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64) (*peerv1.CheckSinkResponse, error) {
+// checkSink tries spec's sink, if it has one. former is the URI that it replaces.
+func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSpec, id uint64, former string) (*peerv1.CheckSinkResponse, error) {
 	if spec.Sink == "" {
 		return new(peerv1.CheckSinkResponse), nil
 	}
-	if err := s.checkRoutes(ctx, spec.Sink, spec.Tables); err != nil {
+	if err := s.checkRoutes(ctx, spec.Sink, former, spec.Tables); err != nil {
 		return nil, err
 	}
 	return s.cfg.Sinks.Check(ctx, spec, id)
@@ -150,7 +150,7 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, re
 	spec, uri := sub.Options(), req.GetSink()
 	hadSink := spec.Sink != ""
 	spec.Sink = uri
-	found, err := s.checkSink(ctx, spec, sub.ID)
+	found, err := s.checkSink(ctx, spec, sub.ID, sub.Options().Sink)
 	if err != nil {
 		return err
 	}

@@ -21,18 +21,26 @@ func routesOf(uri string) filter.Routes {
 }
 
 // checkRoutes refuses routes that give two of the present tables one name. The sink itself stops at a later collision.
-func (s *Service) checkRoutes(ctx context.Context, uri string, tableRules []string) error {
+// It also refuses a route that matches no table, unless the former URI has it: its tables may have gone since.
+func (s *Service) checkRoutes(ctx context.Context, uri, former string, tableRules []string) error {
 	routed := filter.Routed{Routes: routesOf(uri)}
 	if len(routed.Routes) == 0 || len(tableRules) == 0 {
 		return nil
 	}
 	tables, err := s.presentTables(ctx, tableRules)
+	if err != nil {
+		return err
+	}
+	names := filter.NewNames(tableRules)
 	for _, table := range tables {
+		names.Add(table.Database, table.Name)
 		if err := routed.Add(table.Database, table.Name); err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
 	}
-	return err
+	_, next := sinkkind.CutRules(uri)
+	_, known := sinkkind.CutRules(former)
+	return invalidIf(names.CheckRoutes(slices.DeleteFunc(next.Routes, func(route string) bool { return slices.Contains(known.Routes, route) })))
 }
 
 // checkStaysArchive refuses a URI for sub's present destination that would pass off the rows it has kept as the store's.

@@ -49,7 +49,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 	if err != nil {
 		return nil, s.refuse(err)
 	}
-	found, err := s.checkSink(ctx, req.Spec, 0)
+	found, err := s.checkSink(ctx, req.Spec, 0, "")
 	if err != nil {
 		return nil, s.refuse(err)
 	}

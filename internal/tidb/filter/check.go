@@ -82,6 +82,17 @@ func (n *Names) CheckExclusions(exclusions []string) error {
 	return nil
 }
 
+// CheckRoutes refuses a valid route that matches no table, since the table that was meant would keep its name.
+func (n *Names) CheckRoutes(routes []string) error {
+	for _, text := range routes {
+		from, _ := cutLast(text, "=")
+		if database, table, _, ok := split(strings.TrimSpace(from)); ok && !n.MayCome(database, table) {
+			return fmt.Errorf("the route %.100q names no table that is followed; %s", text, Advice)
+		}
+	}
+	return nil
+}
+
 // literal matches what a rule has quoted or escaped.
 var literal = regexp.MustCompile(`\\.|/(?:\\.|[^\\/])+/|"[^"]*"|` + "`[^`]*`")
 

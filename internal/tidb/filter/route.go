@@ -29,7 +29,7 @@ func ParseRoutes(rules []string) (routes Routes, _ error) {
 }
 
 func parseRoute(text string) (r route, _ error) {
-	from, to, _ := cutLast(text, "=")
+	from, to := cutLast(text, "=")
 	r.database, r.table, _ = strings.Cut(strings.TrimSpace(to), ".")
 	switch names, excludes := cutSign(strings.TrimSpace(from)); {
 	case excludes || names == "" || r.database == "" || r.table == "" || strings.Contains(r.table, "."):
@@ -42,11 +42,11 @@ func parseRoute(text string) (r route, _ error) {
 	}
 }
 
-func cutLast(text, separator string) (before, after string, found bool) {
+func cutLast(text, separator string) (before, after string) {
 	if i := strings.LastIndex(text, separator); i >= 0 {
-		return text[:i], text[i+len(separator):], true
+		return text[:i], text[i+len(separator):]
 	}
-	return text, "", false
+	return text, ""
 }
 
 // placeholders has TiCDC's word for a database too.
