@@ -5,12 +5,15 @@
 -- For a subscription to tables, read each with FROM table_rows('shop', 'orders'). The view "tables" lists them.
 -- It gives every row, or an error that says what is missing. The view "partial_rows" gives the rows that there are all the same,
 -- and "left_out" the keys whose rows were refused. Read this file again to see later changes.
+-- In an archive, a table also has the rows that were kept when it was truncated or dropped.
 -- It follows the readers' rule of docs/sinks.md. With key-format=base64, write from_base64 for encode below.
 
 -- DuckDB goes on after a statement that fails. The views of an earlier reading must then fail too.
 DROP TABLE IF EXISTS temp.stored_markers;
 DROP TABLE IF EXISTS temp.markers;
+DROP TABLE IF EXISTS temp.archived_tables;
 SET VARIABLE tables = NULL;
+SET VARIABLE archived = NULL;
 
 CREATE OR REPLACE TEMP MACRO key_bytes(key) AS if(typeof(key) = 'BLOB', key::BLOB, encode(key::VARCHAR));
 
@@ -30,7 +33,7 @@ FROM read_json(getvariable('marker_paths'), hive_partitioning = false, maximum_o
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'BIGINT', epoch: 'UBIGINT',
     files: 'STRUCT(path VARCHAR, physical_id BIGINT)[]', schema: 'STRUCT(ts BIGINT, whole BOOLEAN, files STRUCT(path VARCHAR)[])',
     clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
-    left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]', resume_ts: 'UBIGINT', watermark: 'UBIGINT', partial: 'BOOLEAN', clears_all: 'BOOLEAN',
+    left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]', resume_ts: 'UBIGINT', watermark: 'UBIGINT', partial: 'BOOLEAN', clears_all: 'BOOLEAN', archive: 'VARCHAR[]',
     ended_parts: 'STRUCT(part BIGINT, sequence BIGINT, epoch UBIGINT)[]',
     takeovers: 'STRUCT(sequence BIGINT, session UBIGINT, trial_since UBIGINT)[]'});
 
@@ -130,18 +133,26 @@ CREATE OR REPLACE TEMP VIEW definition_files AS
 SELECT part, sequence, unnest(schema.files).path AS path
 FROM (FROM current_markers QUALIFY sequence >= max(sequence) FILTER (schema.whole) OVER (PARTITION BY part));
 
-SET VARIABLE definition_paths = (SELECT list(getvariable('place') || '/' || path) FROM definition_files);
-CREATE OR REPLACE TEMP VIEW definitions AS
+-- An archive needs its former definitions too.
+SET VARIABLE is_archive = (SELECT count(archive) > 0 FROM markers);
+CREATE OR REPLACE TEMP VIEW archive_definition_files AS
+SELECT part, sequence, epoch, schema.ts AS ts, unnest(schema.files).path AS path FROM markers WHERE getvariable('is_archive');
+
+SET VARIABLE definition_paths = (
+    SELECT list(getvariable('place') || '/' || path) FROM (SELECT path FROM definition_files UNION SELECT path FROM archive_definition_files));
+CREATE OR REPLACE TEMP VIEW stored_definitions AS
 WITH lines AS (FROM query(if(getvariable('definition_paths') IS NULL, $$SELECT '' AS filename, NULL::JSON AS json LIMIT 0$$,
-    $$FROM read_ndjson_objects(getvariable('definition_paths'), filename = true, hive_partitioning = false)$$))),
-parsed AS (
-    SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, unnest(from_json(json, '{"id": "BIGINT", "database": "VARCHAR", "name": "VARCHAR", "physical_ids": ["BIGINT"],
-        "columns": [{"id": "INTEGER", "name": "VARCHAR", "type": "VARCHAR", "default": "VARCHAR"}]}')) FROM lines)
-SELECT part, id, database, name, physical_ids, columns FROM parsed JOIN definition_files USING (path)
+    $$FROM read_ndjson_objects(getvariable('definition_paths'), filename = true, hive_partitioning = false)$$)))
+SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, unnest(from_json(json, '{"id": "BIGINT", "database": "VARCHAR", "name": "VARCHAR", "physical_ids": ["BIGINT"],
+    "columns": [{"id": "INTEGER", "name": "VARCHAR", "type": "VARCHAR", "default": "VARCHAR"}],
+    "source": {"indexes": [{"primary": "BOOLEAN", "parts": [{"column": "VARCHAR"}]}]}}')) FROM lines;
+
+CREATE OR REPLACE TEMP VIEW definitions AS
+SELECT part, id, database, name, physical_ids, columns FROM stored_definitions JOIN definition_files USING (path)
 QUALIFY sequence = max(sequence) OVER (PARTITION BY part, id) AND name IS NOT NULL;
 
 -- It leaves out a table while some parts have come to a change of it, and others have not.
-CREATE OR REPLACE TEMP VIEW tables AS
+CREATE OR REPLACE TEMP VIEW present_tables AS
 SELECT database, name, id, physical_ids, columns FROM definitions GROUP BY ALL HAVING count(*) = (SELECT arg_max(parts, epoch) FROM current_markers);
 
 -- Files from before a DDL emptied their id are left out. They may be another table's, whose columns have the same ids.
@@ -152,28 +163,62 @@ FROM files f WHERE NOT EXISTS (
     FROM emptied e WHERE r.before_ts = e.ts AND (f.epoch < e.epoch AND in_all_parts OR f.epoch = e.epoch AND f.part = e.part AND f.sequence < e.sequence)
         AND from_base64(r.start) < unhex(printf('7480%014x5f73', physical_id)) AND from_base64(r."end") > unhex(printf('7480%014x5f72', physical_id)));
 
+-- An archive's file is read by the last definition in which its table had the file's physical id.
+CREATE TEMP TABLE archived_tables AS
+WITH owners AS (SELECT *, unnest(physical_ids) AS physical_id FROM stored_definitions JOIN archive_definition_files USING (path)),
+last_owners AS (FROM owners QUALIFY row_number() OVER (PARTITION BY id, physical_id ORDER BY epoch DESC, ts DESC, sequence DESC) = 1),
+owned AS (SELECT f.path AS file, f.physical_id, o.id FROM table_files f ASOF JOIN owners o ON f.part = o.part AND f.physical_id = o.physical_id AND f.sequence >= o.sequence)
+SELECT database, name, id, columns, [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]] AS primary_key,
+    max({epoch: epoch, ts: ts}) AS version, list(DISTINCT physical_id) AS physical_ids, list(getvariable('place') || '/' || file) AS paths
+FROM last_owners JOIN owned USING (id, physical_id) GROUP BY ALL;
+
+CREATE OR REPLACE TEMP VIEW tables AS
+FROM present_tables UNION ALL
+SELECT database, name, arg_max(id, version), flatten(list(physical_ids)), arg_max(columns, version)
+FROM archived_tables ANTI JOIN definitions USING (database, name) GROUP BY database, name;
+
 -- Columns are found by their ids, which stay through a rename. A file from before a column was added gives its default.
+CREATE OR REPLACE TEMP MACRO fields(columns) AS
+map_concat(map_from_entries([(c.id, field(c.name, c.type, if(c.type = 'BLOB', from_base64(c.default)::VARCHAR, c.default))) FOR c IN columns]), own_fields());
+CREATE OR REPLACE TEMP MACRO literal(text) AS $$'$$ || replace(text, $$'$$, $$''$$) || $$'$$;
+CREATE OR REPLACE TEMP MACRO identifier(text) AS '"' || replace(text, '"', '""') || '"';
 SET VARIABLE tables = (
     SELECT coalesce(map_from_entries(list(([database, name], {paths: paths,
-        no_rows: 'SELECT ' || array_to_string([format('NULL::{} AS "{}"', c.type, replace(c.name, '"', '""')) FOR c IN columns], ', ') || ' LIMIT 0',
-        fields: map_concat(map_from_entries([(c.id, field(c.name, c.type, if(c.type = 'BLOB', from_base64(c.default)::VARCHAR, c.default))) FOR c IN columns]), own_fields())
+        no_rows: 'SELECT ' || array_to_string([format('NULL::{} AS {}', c.type, identifier(c.name)) FOR c IN columns], ', ') || ' LIMIT 0',
+        fields: fields(columns)
     }))), MAP {})
     FROM tables LEFT JOIN (
         SELECT id, list(getvariable('place') || '/' || path) AS paths
         FROM (SELECT id, unnest(physical_ids) AS physical_id FROM tables) JOIN table_files USING (physical_id) GROUP BY id) USING (id));
 
-CREATE OR REPLACE TEMP MACRO newest_rows(t) AS TABLE
-SELECT * EXCLUDE (_fairfeed_op, _fairfeed_commit_ts, _fairfeed_key, _fairfeed_file, _fairfeed_path, _fairfeed_epoch) FROM (
+-- A row gets another key in the store after a TRUNCATE, so an archive knows it by its primary key, if it has one.
+SET VARIABLE archived = (
+    SELECT coalesce(map_from_entries(list(([database, name], versions))), MAP {}) FROM (
+        SELECT database, name, list({paths: paths, fields: fields(columns), identity: if(list_has_all([c.name FOR c IN columns], primary_key),
+            array_to_string([literal(k) || ', ' || identifier(k) || '::VARCHAR' FOR k IN primary_key], ', '), 'hex(_fairfeed_key)')} ORDER BY version DESC) AS versions
+        FROM archived_tables GROUP BY ALL));
+
+CREATE OR REPLACE TEMP MACRO newest_changes(t) AS TABLE
+SELECT * EXCLUDE (_fairfeed_file, _fairfeed_path) FROM (
     FROM read_parquet(t['paths'], schema = t['fields'], filename = '_fairfeed_file', hive_partitioning = false)
     JOIN (SELECT path AS _fairfeed_path, epoch AS _fairfeed_epoch FROM files) ON _fairfeed_path = table_path(_fairfeed_file)
     QUALIFY row_number() OVER (PARTITION BY _fairfeed_key ORDER BY _fairfeed_epoch DESC, _fairfeed_commit_ts DESC) = 1)
-WHERE _fairfeed_op != 'delete' AND NOT is_cleared(_fairfeed_key, {epoch: _fairfeed_epoch, ts: _fairfeed_commit_ts});
+WHERE NOT is_cleared(_fairfeed_key, {epoch: _fairfeed_epoch, ts: _fairfeed_commit_ts});
 
-CREATE OR REPLACE TEMP MACRO literal(text) AS $$'$$ || replace(text, $$'$$, $$''$$) || $$'$$;
+CREATE OR REPLACE TEMP MACRO rows_of(changes) AS
+format($$SELECT * EXCLUDE (_fairfeed_op, _fairfeed_commit_ts, _fairfeed_key, _fairfeed_epoch) FROM ({}) WHERE _fairfeed_op != 'delete'$$, changes);
+CREATE OR REPLACE TEMP MACRO archived_changes(db, name) AS format(
+    $$SELECT * EXCLUDE (_fairfeed_identity) FROM (({}) UNION ALL BY NAME {})
+      QUALIFY row_number() OVER (PARTITION BY _fairfeed_identity ORDER BY _fairfeed_epoch DESC, _fairfeed_commit_ts DESC, _fairfeed_op = 'delete') = 1$$,
+    getvariable('tables')[[db, name]]['no_rows'],
+    array_to_string(list_transform(getvariable('archived')[[db, name]], lambda t, i: format(
+        $$SELECT *, [{}] AS _fairfeed_identity FROM newest_changes(getvariable('archived')[[{}, {}]][{}])$$,
+        t['identity'], literal(db), literal(name), i)), ' UNION ALL BY NAME '));
 CREATE OR REPLACE TEMP MACRO table_query(db, name) AS CASE
     WHEN getvariable('tables')[[db, name]] IS NULL THEN error('the view "tables" has no such table. If it has just changed, read rows.sql again')
-    WHEN getvariable('tables')[[db, name]]['paths'] IS NULL THEN getvariable('tables')[[db, name]]['no_rows']
-    ELSE format($$FROM newest_rows(getvariable('tables')[[{}, {}]])$$, literal(db), literal(name)) END;
+    WHEN getvariable('archived')[[db, name]] IS NOT NULL THEN rows_of(archived_changes(db, name))
+    WHEN getvariable('is_archive') OR getvariable('tables')[[db, name]]['paths'] IS NULL THEN getvariable('tables')[[db, name]]['no_rows']
+    ELSE rows_of(format($$FROM newest_changes(getvariable('tables')[[{}, {}]])$$, literal(db), literal(name))) END;
 CREATE OR REPLACE TEMP MACRO partial_table_rows(db, name) AS TABLE FROM query(table_query(db, name));
 
 -- The error is raised while a query is planned, since no filter or limit can skip that.

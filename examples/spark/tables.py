@@ -6,6 +6,7 @@
 Or from the shell: spark-submit tables.py PLACE DATABASE TABLE
 
 It gives every row, or an error that says what is missing. Make a new Place to see later changes.
+In an archive, a table also has the rows that were kept when it was truncated or dropped.
 """
 
 import base64
@@ -23,6 +24,8 @@ from pyspark.sql.types import StructField, StructType
 Json = dict[str, Any]
 # The ids and types of a file's columns.
 Layout = tuple[tuple[int, str], ...]
+# A physical id, after its table's id in an archive. There an exchanged partition leaves its rows with its former table.
+Owner = tuple[str, str]
 
 SPARK_TYPES = {"UBIGINT": "decimal(20,0)", "VARCHAR": "string", "BLOB": "binary", "TIMESTAMP": "timestamp_ntz", "TIMESTAMPTZ": "timestamp_ltz"}
 OWN_COLUMNS = ((2000000001, "VARCHAR"), (2000000002, "BIGINT"), (2000000004, "BLOB"))
@@ -34,6 +37,7 @@ def by_id(number: int) -> str:
 
 
 OP, COMMIT_TS, KEY = (by_id(number) for number, _ in OWN_COLUMNS)
+EPOCH, IDENTITY, RANK = "_fairfeed_epoch", "_fairfeed_identity", "_fairfeed_rank"
 
 
 class RowsMayBeMissing(Exception):
@@ -47,10 +51,13 @@ class Place:
         self.spark, self.path = spark, path.rstrip("/")
         self.markers = needed([json.loads(line.value) for line in spark.read.text(f"{self.path}/part-*/*/*.json").collect()])
         check_chains(self.markers)
-        # The files by physical id, and then by epoch and layout.
-        self.files: dict[str, dict[tuple[int, Layout], list[str]]] = defaultdict(lambda: defaultdict(list))
+        self.is_archive = any("archive" in m for m in self.markers)
+        # The files by their owner, and then by epoch and layout.
+        self.files: dict[Owner, dict[tuple[int, Layout], list[str]]] = defaultdict(lambda: defaultdict(list))
         by_part: dict[int, dict[str, Json]] = defaultdict(dict)
-        layouts: dict[str, Layout] = {}
+        written_by: dict[str, Json] = {}
+        # Each owner's last definition, with its version.
+        last: dict[Owner, tuple[tuple[int, int], Json]] = {}
         is_emptied = emptied_later(self.markers)
         definitions = self._read_definitions()
         for marker in self.markers:
@@ -61,42 +68,68 @@ class Place:
                 for table in definitions[file["path"]]:
                     tables[table["id"]] = table
                     for physical_id in table.get("physical_ids", []):
-                        layouts[physical_id] = tuple((c["id"], c["type"]) for c in table["columns"])
+                        written_by[physical_id] = table
+                        owner, defined = self._owner(table, physical_id), ((int(marker["epoch"]), int(marker["schema"]["ts"])), table)
+                        last[owner] = max(defined, last.get(owner, defined), key=lambda pair: pair[0])
             for file in (file for file in marker["files"] if not is_emptied(marker, file)):
-                self.files[file["physical_id"]][int(marker["epoch"]), layouts[file["physical_id"]]].append(f"{self.path}/{file['path']}")
+                table = written_by[file["physical_id"]]
+                layout = tuple((c["id"], c["type"]) for c in table["columns"])
+                self.files[self._owner(table, file["physical_id"])][int(marker["epoch"]), layout].append(f"{self.path}/{file['path']}")
         others = [by_part[part] for part in range(1, current(self.markers)[0]["parts"])]
         # A table is left out while some parts have come to a change of it, and others have not.
         self.tables = {(t["database"], t["name"]): t for t in by_part[0].values() if "name" in t and all(o.get(t["id"]) == t for o in others)}
+        # An archive's definitions by name, the newest first, each with the physical ids that it was the last to have.
+        self.archived: dict[tuple[str, str], dict[tuple[tuple[int, int], str], Json]] = defaultdict(dict)
+        present = {(t["database"], t["name"]) for part in range(len(others) + 1) for t in by_part[part].values() if "name" in t}
+        for owner in sorted(self.files if self.is_archive else [], key=lambda owner: last[owner][0], reverse=True):
+            version, table = last[owner]
+            name = table["database"], table["name"]
+            self.archived[name].setdefault((version, table["id"]), {**table, "physical_ids": []})["physical_ids"].append(owner[1])
+            if name not in present:
+                self.tables.setdefault(name, table)
+
+    def _owner(self, table: Json, physical_id: str) -> Owner:
+        return table["id"] if self.is_archive else "", physical_id
 
     def _read_definitions(self) -> dict[str, list[Json]]:
         paths = [f"{self.path}/{file['path']}" for m in self.markers for file in m.get("schema", {}).get("files", [])]
         found: dict[str, list[Json]] = defaultdict(list)
         for line, path in self.spark.read.text(paths).select("value", F.input_file_name()).collect() if paths else []:
-            found["/".join(path.split("/")[-3:])].append({**json.loads(line), "source": None})
+            found["/".join(path.split("/")[-3:])].append(without_source(json.loads(line)))
         return found
 
     def rows(self, database: str, name: str) -> DataFrame:
         """Returns a table's current rows. It fails if the sink has left one out."""
         table = self.tables[database, name]
+        newest = self._newest_changes(table)
+        if self.archived[database, name]:
+            kept = [self._newest_changes(t).withColumn(IDENTITY, identity(t)) for t in self.archived[database, name].values()]
+            by_version = Window.partitionBy(IDENTITY).orderBy(F.desc(EPOCH), F.desc(COMMIT_TS), F.col(OP) == "delete")
+            newest = reduce(lambda a, b: a.unionByName(b, allowMissingColumns=True), kept, newest.limit(0))
+            newest = newest.withColumn(RANK, F.row_number().over(by_version)).where(F.col(RANK) == 1)
+        return newest.where(F.col(OP) != "delete").drop(OP, COMMIT_TS, KEY, EPOCH, IDENTITY, RANK)
+
+    def _newest_changes(self, table: Json) -> DataFrame:
+        """Returns each key's last change, unless that is cleared."""
         columns = table["columns"]
         alike: dict[tuple[int, Layout], list[str]] = defaultdict(list)
         for physical_id in table["physical_ids"]:
-            for kind, paths in self.files[physical_id].items():
+            for kind, paths in self.files[self._owner(table, physical_id)].items():
                 alike[kind] += paths
         changes = [self._changes(columns, epoch, layout, paths) for (epoch, layout), paths in alike.items()]
         left_out = self._left_out(table)
         if left_out:
             changes.append(self.spark.createDataFrame(left_out, f"{KEY} binary, epoch long, {COMMIT_TS} long, {OP} string"))
-        nothing = self.spark.range(0).select(*(F.lit(None).cast(spark_type(c["type"])).alias(by_id(c["id"])) for c in columns))
+        types = [(by_id(c["id"]), c["type"]) for c in columns] + [(by_id(number), kind) for number, kind in OWN_COLUMNS] + [("epoch", "BIGINT")]
+        nothing = self.spark.range(0).select(*(F.lit(None).cast(spark_type(kind)).alias(name) for name, kind in types))
         newest = reduce(lambda a, b: a.unionByName(b, allowMissingColumns=True), changes, nothing)
         if changes:
             by_version = Window.partitionBy(KEY).orderBy(F.desc("epoch"), F.desc(COMMIT_TS), F.col(OP) == "left out")
-            newest = self._delete_cleared(newest.withColumn("rank", F.row_number().over(by_version)).where("rank = 1"))
+            newest = self._drop_cleared(newest.withColumn("rank", F.row_number().over(by_version)).where("rank = 1"))
             # An error inside the query would not do, since a filter or a limit can skip it.
             if left_out and not newest.where(F.col(OP) == "left out").isEmpty():
-                raise RowsMayBeMissing(f"a row of {database}.{name} was refused; write or delete it")
-            newest = newest.where(F.col(OP) != "delete")
-        return newest.select(*(F.col(by_id(c["id"])).alias(c["name"]) for c in columns))
+                raise RowsMayBeMissing(f"a row of {table['database']}.{table['name']} was refused; write or delete it")
+        return newest.select(*(F.col(by_id(c["id"])).alias(c["name"]) for c in columns), OP, COMMIT_TS, KEY, F.col("epoch").alias(EPOCH))
 
     def _changes(self, columns: list[Json], epoch: int, layout: Layout, paths: list[str]) -> DataFrame:
         """Reads files of one layout by their columns' ids, and gives their rows the present columns."""
@@ -113,7 +146,7 @@ class Place:
         changes = ((m, c) for m in self.markers for c in m.get("left_out", []) if c["physical_id"] in table["physical_ids"])
         return [(base64.b64decode(c["key"]), int(m["epoch"]), int(c["commit_ts"]), "left out") for m, c in changes]
 
-    def _delete_cleared(self, rows: DataFrame) -> DataFrame:
+    def _drop_cleared(self, rows: DataFrame) -> DataFrame:
         ranges = [
             (base64.b64decode(r["start"]), base64.b64decode(r["end"]), *((m["part"], m["parts"]) if r.get("hashed") else (0, 1)), int(m["epoch"]), int(r["before_ts"]))
             for m in self.markers
@@ -122,8 +155,21 @@ class Place:
         clears = self.spark.createDataFrame(ranges, "first binary, last binary, part int, parts int, clear_epoch long, before_ts long")
         covers = f"""{KEY} >= first AND (length(last) = 0 OR {KEY} < last) AND crc32({KEY}) % parts = part
             AND (epoch < clear_epoch OR epoch = clear_epoch AND {COMMIT_TS} < before_ts)"""
-        joined = rows.join(F.broadcast(clears), F.expr(covers), "left")
-        return joined.withColumn(OP, F.when(F.col("parts").isNull(), F.col(OP)).otherwise("delete"))
+        return rows.join(F.broadcast(clears), F.expr(covers), "left_anti")
+
+
+def without_source(table: Json) -> Json:
+    """Keeps only the primary key of a definition's largest field."""
+    indexes = table.pop("source", {}).get("indexes", [])
+    return {**table, "primary_key": [part.get("column") for index in indexes if index.get("primary") for part in index["parts"]]}
+
+
+def identity(table: Json) -> Column:
+    """A row gets another key in the store after a TRUNCATE, so an archive knows it by its primary key, if it has one."""
+    names: list[str] = table["primary_key"]
+    if not names or not set(names) <= {c["name"] for c in table["columns"]}:
+        return F.array(F.hex(KEY))
+    return F.array(*(text for name in names for text in (F.lit(name), F.col("`" + name.replace("`", "``") + "`").cast("string"))))
 
 
 def spark_type(stored: str) -> str:

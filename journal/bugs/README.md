@@ -647,6 +647,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A function in one table's default could change another sink's rows](default-writes-past-guard.md)
 - [A table with a deferred foreign key to itself never loaded](deferred-foreign-key-stops-snapshot.md)
 - [The readers failed on an exchanged partition's old files](exchanged-files-break-rows-sql.md)
+- [The readers hid the rows that an archive kept](readers-hide-archived-rows.md)
+- [A misspelt route was accepted](misspelt-route-accepted.md)
 - [A file sink never came as far as the DDL that stopped it](file-sink-never-reaches-the-ddl.md)
 - [A sink went on from a backup's markers whose files were missing](live-backup-of-tables-is-trusted.md)
 - [Readers that overlapped kept a PostgreSQL sink from upgrading its progress](overlapping-readers-block-upgrade.md)
