@@ -29,7 +29,7 @@ Run A is `bf0ccb75` on three pullers of four cores, as the scenario has it. Run 
 
 | Single requests, of the worst standing subscription | The limit | A: typical, slowest 1% | B |
 |---|---|---|---|
-| Watermark lag | 0.5 and 1 s, since nodes resolve once a second | 1.20 s, 4.5 s | 1.09 s, 1.6 s |
+| Watermark lag | 1 s: each node resolves once a second, at its own moment, and the oldest counts | 1.20 s, 4.5 s | 1.09 s, 1.6 s |
 | Commit to receipt | About 15 ms: a node's batch of 8 ms, and two trips | 83 ms, 1.4 s | 44 ms, 164 ms |
 
 What that says:
@@ -49,3 +49,53 @@ These are `bf0ccb75`.
 | `larkspur-tikv-timings.yaml`, on three pullers | A cold start of 25 s. Lag reached 30 s after two nodes died | One puller's host withheld half its cores, and the other two had full links |
 
 The hot range was not played: its 2.2 GB/s is more than these machines' tunnels carry.
+
+## The main job, after
+
+These are on one machine of 32 cores whose host withheld 1%, so the runs are valid. The pullers have 12 cores, and the lab 20. The build is `78f72da6`.
+
+| Phase | The limit | Half | 90% | Last | Over the limit | Until the 90% | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Cold start, by consumer | 3.8 s | 6.2 s | 7.8 s | 7.8 s | 2.05 times | Slots 62% busy and 37% waiting. Pullers' cores: 4.5 in programs, 2.7 in the kernel, none on disk, 5.2 idle | No tail. The slots do 4.8 s of work, since second copies register before the first ones are all live |
+| Scan, by node | 100.8 s | 111.6 s | 112.2 s | 112.2 s | 1.11 times | Slots 92% pages and 7% waiting. 3.8 in programs, 1.6 in the kernel, 0.1 on disk, 6.4 idle | No tail |
+| The newcomer's catch-up | 0 s | | | 6.2 s | | Slots idle. 3.9 in programs, 1.9 in the kernel, 0.7 on disk, 5.1 idle. The lab's cores rise from 9.5 busy to 14.6 | More work: the last slices' backlog comes from disk, for one consumer |
+| **From `create` to live** | **100.8 s** | | | **118.4 s** | **1.17 times** | | |
+
+| Single requests | The limit | Typical | Slowest 1% |
+|---|---|---|---|
+| Watermark lag | 1 s | 1.05 s | 1.27 s. It was 1.74 s on `161b43ef` |
+| Commit to receipt | 15 ms | 21 ms | 700 ms, or 37 ms with `order_by_table` |
+
+## At the limits, after
+
+Each row is one run unless it says otherwise. "One machine" is that of the last table, with the pullers' logs in memory-backed files, since its disk was too small. That is kinder than a disk.
+
+| Run | Build | Result |
+|---|---|---|
+| A million changes a second, separate machines | `6ff4869f` | Most streams were fresh 25 s after the burst. The five over the hottest shards stayed 130 s behind, since their slices had moved. Hand-overs now wait for such readers, and that was not played again |
+| Two million shards, separate machines | `6ff4869f` | The start took 52 s, from 400. The others stayed fresh through the kill and the mass return. Then the empty puller came back and took its slices too soon, and all ended 70 s behind |
+| Two million shards, one machine | `294b1cc7` | The start took 26.7 s, with the slots 48% busy. Hardly anything was read again. But the lab's cores were full from the return on, so it is invalid: `audit` lagged 33 s, and those who returned stayed 75 s behind |
+| A million tables, separate machines | `190fb2ce` | It started in 278 s, and every row was right. Lag p99 was 81 s, with a million reads of the store |
+| Three times Larkspur, one machine | `294b1cc7` | **Its promises hold.** Start 21.8 s, lag p99 3.9 s, live in 1.36 times the floor. Of the start, 71% of the slots wait for pullers that use 9.8 of their 12 cores |
+| The hot range, one machine | `161b43ef`, `cc7fad16` | It never started |
+| | `294b1cc7` | Start 6.0 s, lag p99 1.86 s. One part was silent for 12 s, and live took 1.53 times the floor |
+| | `78f72da6` | **All 12 checks pass.** Start 5.6 s, lag p99 1.29 s, live in 1.14 times |
+| `pullers-fail-tables.yaml`, one machine with its disk | `161b43ef` | Lag p99 3.3 s. The newcomer was not live by 220 s: two logs were lost, and 449,000 reads of the store took 77 s |
+| `start-never-ends.yaml`, ten seeds | `78f72da6` | All pass, and start in 7.0 to 10.7 s |
+| `burst-then-collapse.yaml`, ten seeds, two at a time | `78f72da6` | All pass. The longest lag is 2.2 to 3.7 s in seven, and 8.7, 12.6 and 15.7 s in the others |
+| `zone-lost.yaml` with the store in zones, one machine | `cc7fad16`, `78f72da6` | Both are invalid, since the lab's cores were full as the zone woke. All were fresh by 77 s. One then lagged 5.9 s, and the other passed the scan cap's bound on waiting work, with 101 ms of 100 |
+
+## What stands in the way
+
+| Gap | The measurement | What would close it |
+|---|---|---|
+| A cold start takes twice its limit, and at three times the size nearly six times | At Larkspur's size the slots are busy with two copies. At three times, the pullers' cores are | Cheaper registrations, and second copies that wait for every first one |
+| The scan takes 1.11 times its floor on one machine, and 1.26 to 1.49 on separate ones | The slots wait 7%, 16% and 30% of the time | A second page queued on each slot, which the scan cap forbids |
+| Rows' slowest 1% is 700 ms by default | It is 37 ms with `order_by_table` | The released API promises a checkpoint before each schema change, and that needs every node's next round |
+| History is read again at about 5,000 shards a second | The slots are 78% idle meanwhile. [A shard costs a puller 0.4 ms](backfill-floor.md), half of it for its own stream | Not losing the log. Reusing streams would save about a quarter |
+| A million changes a second on separate machines | Six pullers of two cores were full. System calls were 17% of their profile, and copying 8%, and no other function had 5% | More cores, or fewer bytes for each delivery |
+
+## Wrong guesses
+
+- The tens of thousands of "feeds" that some runs of `pullers-fail` opened were taken for feeds. They are reads of history, one stream for each shard.
+- The extremes were thought to fail for want of CPU. On separate machines they failed with CPU to spare, because the cure for a slow puller made the next one slow.
