@@ -73,10 +73,14 @@ The builds ran in turn. Crossings and lag are of the standing load; pages are th
 |---|---|---|---|---|---|
 | Full size, 32 cores, before (`bf820beb`) | 8.55 | 67% | 1.78 | 1,300 | 133 to scan |
 | After, with the 5 s rule | 5.83 | 3.4% | 1.79 | 1,341 | 135 |
+| Full size, cut to 135 s, before | 7.87, 8.09 | 67% | 1.92, 1.38 | 1,001, 848 | 99 and 100% scanned by then |
+| **After (`d5431275`)** | **4.92, 4.95** | 1.2%, 2.9% | 1.34, 1.55 | 1,004, 1,013 | 97% |
 | The tenth at half its writes, 4 shared cores, three seeds, before (`7d0d454a`) | 8.79, 8.79, 8.81 | 67% | 1.24, 1.19, 1.21 | 92, 94, 93 | 64, 63, 62 to go live |
 | After, with the 5 s rule | 5.27, 5.22, 5.26 | 0.3%, **7.7%**, 0.8% | **1.44, 1.32,** 1.29 | 116, 117, 109 | 72, 71, 65 |
 
-At full size the newcomer of neither build was live by 170 s: the lab's counting proxies slow the scan, and its backlog then came from the store.
+The hosts of the first two earlier runs withheld 5 and 2% of the CPU, and the second failed `scan_cap` on the work that waited. On quiet hosts zones cost about a fifth more CPU.
+The later builds have other gains too: with no zones, and so no counting proxies, theirs has a lag of 1.29 s. So a lag within 10% is not shown in every run.
+In the whole runs the newcomer of neither build was live by 170 s: the lab's counting proxies slow the scan, and its backlog then came from the store.
 In two of the tenth's later runs the pullers also opened 3,900 and 4,700 reads of history, where the earlier build opened none. A repeat with logs opened none, so the cause is unknown.
 
 | With zones on | Outcome |
@@ -84,7 +88,7 @@ In two of the tenth's later runs the pullers also opened 3,900 and 4,700 reads o
 | `pullers-fail.yaml`, full size | Its promises hold. Lag p99 3.2 s, live in 1.49 times the floor, 6.5 crossings |
 | `zone-lost.yaml`, full size | Fresh by 77 s, but 5.9 s as the zone woke, and invalid since the lab was 97% busy then. That is the [open bug](bugs/slow-recovery-from-lost-zone.md). A woken puller has since been made no proxy |
 | `recovery/zone-lost-small.yaml` | All of its checks hold |
-| The history check, seeds 1, 2 and 11 to 14 | All pass. Fresh 4 to 5 s after the last fault, but for small pullers: seed 2 took 34 and 11 s, and 18 with no zones; seed 14 took 57 s |
+| The history check, seeds 1, 2 and 11 to 14 | All pass. Fresh 4 to 5 s after the last fault, but for small pullers: seed 2 took 34 and 11 s, and 18 with no zones; seed 14 took **57 and 69 s,** and 33 with no zones, which was not traced |
 | The campaign, seeds 1 to 8 | No wrong row. Seed 3 was fresh after 31 and 28 s, and after 35 with zones in the store alone: a rolling snapshot waits for a node that leads half of the shards |
 
 ## Following each shard in its leader's zone
