@@ -86,9 +86,9 @@ In two of the tenth's later runs the pullers also opened 3,900 and 4,700 reads o
 | With zones on | Outcome |
 |---|---|
 | `pullers-fail.yaml`, full size | Its promises hold. Lag p99 3.2 s, live in 1.49 times the floor, 6.5 crossings |
-| `zone-lost.yaml`, full size | Fresh by 77 s, but 5.9 s as the zone woke, and invalid since the lab was 97% busy then. That is the [open bug](bugs/slow-recovery-from-lost-zone.md). A woken puller has since been made no proxy |
+| `zone-lost.yaml`, full size | Fresh by 77 s, but 5.9 s as the zone woke, and invalid since the lab was 97% busy then. That is the [open bug](bugs/slow-recovery-from-lost-zone.md). A woken puller has since been made no proxy. A second run had 4.4 s, failed `scan_cap` with 101 ms of waiting work, and was invalid likewise |
 | `recovery/zone-lost-small.yaml` | All of its checks hold |
-| The history check, seeds 1, 2 and 11 to 14 | All pass. Fresh 4 to 5 s after the last fault, but for small pullers: seed 2 took 34 and 11 s, and 18 with no zones; seed 14 took **57 and 69 s,** and 33 with no zones, which was not traced |
+| The history check, seeds 1, 2 and 11 to 14 | All pass. Fresh 4 to 5 s after the last fault, but for small pullers: seed 2 took 34 and 11 s, and 18 with no zones; seed 14 took **57, 69,** 37 and 18 s, and 33, 32 and 25 with no zones, which was not traced |
 | The campaign, seeds 1 to 8 | No wrong row. Seed 3 was fresh after 31 and 28 s, and after 35 with zones in the store alone: a rolling snapshot waits for a node that leads half of the shards |
 
 ## Following each shard in its leader's zone
