@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
@@ -104,7 +105,7 @@ func (c icebergCase) readEveryType() {
 // Each transfer keeps the sum, and counts itself. So a snapshot must have the count that the source had at its watermark.
 func (c icebergCase) readEveryCommit() {
 	c.start("CREATE TABLE a (id INT PRIMARY KEY, n INT, pad TEXT); INSERT a (id, n)" + thirtyRows + "UPDATE a SET n = 0")
-	var landings []uint64
+	landings := []uint64{c.landed()}
 	for i := range 12 {
 		c.run(fmt.Sprintf("BEGIN; UPDATE a SET n = n + 1 WHERE id = 1; UPDATE a SET n = n - 1 WHERE id = %d; COMMIT", 2+i%3))
 		if landings = append(landings, c.landed()); i%2 == 0 {
@@ -119,8 +120,19 @@ func (c icebergCase) readEveryCommit() {
 		c.t.Error("the readers have met no position deletes")
 	}
 	all, _ := c.lake.snapshots(c.database, "a")
+	stream := must(c.api.Subscribe(c.t.Context(), c.database, client.Options{Peek: true}))
+	defer stream.Close()
+	var tables []*fairfeedv1.Table
+	for tables == nil {
+		tables = must(stream.Next(c.t.Context())).Tables
+	}
+	counterAt := func(ts uint64) string {
+		return string(must(c.store.GetSnapshot(ts).Get(c.t.Context(), []byte(rowKey([2]int64{tables[0].Id, 1})))).Value)
+	}
 	for _, s := range all {
-		count, _ := slices.BinarySearch(landings, s.Summary.Watermark+1)
+		// A landing is some time after its commit, and a watermark may lie between the two. So the store says which transfer it covers.
+		covered := max(s.Summary.Watermark, landings[0]) // The first snapshot may have none.
+		count := slices.IndexFunc(landings, func(ts uint64) bool { return counterAt(ts) == counterAt(covered) })
 		got := c.lake.sql("SELECT count(*) c, sum(n) s, max(n) m FROM %s.commits.a VERSION AS OF %d", c.lake.name, s.ID)
 		if want := fmt.Sprintf("[map[c:%d m:%d s:0]]", rowsOfA, count); fmt.Sprint(got) != want {
 			c.t.Errorf("the snapshot at %d has %v, want %s", s.Summary.Watermark, got, want)
