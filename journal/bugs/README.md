@@ -65,6 +65,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [Replays leak a withheld column in rare histories](replays-leak-in-rare-histories.md)
+- [An online schema change stops a stream in a rare history](online-change-stops-in-a-rare-history.md)
 
 ## Fixed
 

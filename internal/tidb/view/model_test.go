@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -704,6 +706,28 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { playHistory(seed, make(map[string]int), t.Fatalf) })
 	}
+}
+
+func failureOf(seed uint64) error {
+	wrong := make(chan error, 1)
+	go func() {
+		defer close(wrong)
+		playHistory(seed, make(map[string]int), func(format string, args ...any) {
+			wrong <- fmt.Errorf(format, args...)
+			runtime.Goexit()
+		})
+	}()
+	return <-wrong
+}
+
+func TestAReplayAfterDDLsAndCommandsLeaksNothing(t *testing.T) {
+	for _, seed := range []uint64{715078, 753739, 756653, 759888, 777355, 789945, 795495} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { testtool.KnownIssue(t, "replays-leak-in-rare-histories", failureOf(seed)) })
+	}
+}
+
+func TestAnOnlineSchemaChangeNeverStopsAStream(t *testing.T) {
+	testtool.KnownIssue(t, "online-change-stops-in-a-rare-history", failureOf(704991))
 }
 
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
