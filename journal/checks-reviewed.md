@@ -567,3 +567,15 @@ A first version of that test reported a loss, since it waited for the checkpoint
 | The history check reads a former topic to its end | Stricter. A row seemed lost after a move with no snapshot. One partition of the old topic had gone silent as a puller was killed, which is what an open transaction does, and the run ended before the broker's timeout. The seed then passed, but its timing does not repeat, so that cause is inferred |
 | The expected failure of a large row uses two fifths of the limit (`2feac3e4`) | It excuses nothing new. A row of a third straddles the limit, and now has no test |
 | The simulation of editions runs on a fake clock | By counts only: assertions there and in the catalog rose from 665 to 693. Its author reports all 15 mutants caught |
+
+## Changes that came with zones, windows and the new destinations
+
+| Change | Verdict |
+|---|---|
+| The test of a lost shard waits for the record in etcd, and not for an export (`0d8e4b05`) | As strict, by a second reader. The window that it had hit by chance has [an expected failure](bugs/shard-lost-before-it-is-recorded.md) |
+| A leg leaves a puller that has lost a node within 650 ms, where it was 150 (`161b43ef`) | **Weaker,** since the news of lost nodes is deleted. A partition's longest lag rose by about 0.2 s |
+| One case of `TestPick` is four (`190fb2ce`), and turns go by stretches of 250 ms (`ebbf9abb`) | New rules, each with more cases than before |
+| Shares of a node's memory are tested at larger rates (`4768219d`) | The same shares. Slight rates now share about evenly, and have a test of their own |
+| Iceberg's commits are compared with the store at each watermark (`2376f6b1`) | As strict. The old oracle took a later time for the commit's |
+| Refusals of `LIKE`, Avro and a route for a future table use other input | Those inputs are valid now, or newly refused. Taken on their authors' word |
+| The file sink's large transaction has 98 MB under 128 MiB (`19c54eee`), and a test of page bounds accepts columns with no index | Not read |

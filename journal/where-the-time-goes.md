@@ -76,6 +76,7 @@ Each row is one run unless it says otherwise. "One machine" is that of the last 
 | Two million shards, separate machines | `6ff4869f` | The start took 52 s, from 400. The others stayed fresh through the kill and the mass return. Then the empty puller came back and took its slices too soon, and all ended 70 s behind |
 | Two million shards, one machine | `294b1cc7` | The start took 26.7 s, with the slots 48% busy. Hardly anything was read again. But the lab's cores were full from the return on, so it is invalid: `audit` lagged 33 s, and those who returned stayed 75 s behind |
 | A million tables, separate machines | `190fb2ce` | It started in 278 s, and every row was right. Lag p99 was 81 s, with a million reads of the store |
+| A million tables, one machine with its disk | `78f72da6` | **All 11 checks pass.** Start 81 s, lag p99 2.5 s, live in 1.33 times the floor |
 | Three times Larkspur, one machine | `294b1cc7` | **Its promises hold.** Start 21.8 s, lag p99 3.9 s, live in 1.36 times the floor. Of the start, 71% of the slots wait for pullers that use 9.8 of their 12 cores |
 | The hot range, one machine | `161b43ef`, `cc7fad16` | It never started |
 | | `294b1cc7` | Start 6.0 s, lag p99 1.86 s. One part was silent for 12 s, and live took 1.53 times the floor |
