@@ -473,3 +473,12 @@ The model of withholding passed its first 100,000 histories on `21f59940`.
 | Seed 43002 in the three campaigns, and 42013 in those of overload | Four pass. One had [a claim of full CPUs](placement.md#two-seeds) that the lab did not confirm |
 | With zones: `overload/campaign-tables.yaml`, seeds 63301 to 63304, and the history check, seeds 63321 to 63324 | All pass |
 | `starved-puller.yaml` at a tenth of the size, with six pullers in three zones, at a load of 110 | **Lag p99 30 s.** Every puller was short of CPU from the start, so it says nothing of zones |
+
+## The history check on `d9246e7d`
+
+Of seeds 93001 to 93102, 73 passed and one failed. The time allowed cut off 15, and 13 were never begun. All of those but 93012 had every extra, and such a seed takes up to seven minutes. Only seven with every extra passed, three of them with zones.
+
+| Seed | What it showed |
+|---|---|
+| 93039 | `errors`: a stream of an imported generation was told that its history was gone. The refused timestamp was 5.5 s below the one that the check says it needed, which the store still had. Whether the product or the check is wrong is not known |
+| 93012 | It had no verdict after 200 s, while its 16 neighbours passed. It may be slow or stuck |

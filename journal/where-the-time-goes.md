@@ -86,6 +86,20 @@ Each row is one run unless it says otherwise. "One machine" is that of the last 
 | `burst-then-collapse.yaml`, ten seeds, two at a time | `78f72da6` | All pass. The longest lag is 2.2 to 3.7 s in seven, and 8.7, 12.6 and 15.7 s in the others |
 | `zone-lost.yaml` with the store in zones, one machine | `cc7fad16`, `78f72da6` | Both are invalid, since the lab's cores were full as the zone woke. All were fresh by 77 s. One then lagged 5.9 s, and the other passed the scan cap's bound on waiting work, with 101 ms of 100 |
 
+These are one run each of `b5ea4b45` on the one machine. All were valid, with no wrong row, and all but the last had their logs on its disk.
+
+| Run | Lag p99 | Live, over the floor | Verdict |
+|---|---|---|---|
+| `larkspur.yaml` | 0.51 s | 1.07 | All pass. Start 5.8 s, and 766 s of the pullers' CPU |
+| `slow/rivals.yaml` | 1.29 s | 1.19 | All pass |
+| `slow/starved-puller.yaml` at 25% | 2.66 s | 1.19 | Only the goal of 2.5 s is missed |
+| `slow/lossy-puller.yaml` at 20% | **6.1 s,** for a plain consumer | **Never** | **Promise 5 is broken.** Not traced |
+| `pullers-fail.yaml` | 3.3 s, and 1.5 s for Go consumers | 1.25 | All pass |
+| `pullers-fail-tables.yaml` | 3.3 s | **Never,** after 463,000 reads of the store | The newcomer fails |
+| `extremes/many-tables.yaml` | 2.29 s | 1.34 | Only the goal of 2 s is missed |
+| `extremes/hot-range.yaml` | 1.39 s | 1.17 | All pass |
+| `extremes/million-changes.yaml` | 2.25 s | **Never,** after 324,000 reads of the store | The newcomer fails. Its logs had 9 GiB each and not the scenario's 12, in memory-backed files |
+
 ## What stands in the way
 
 | Gap | The measurement | What would close it |

@@ -32,3 +32,5 @@ At full size, just before the last fixes and on a host that withheld a quarter o
 A read of history also [stays on a thin path](../placement.md#two-seeds) if the live changes fit it.
 
 **Scenario.** `scenarios/slow/starved-puller.yaml`, and `scenarios/slow/lossy-puller.yaml` with its `share` raised to 0.2. No test asserts a speed.
+
+**At full size,** `slow/lossy-puller.yaml` with a fifth of the packets lost [still fails](../where-the-time-goes.md#at-the-limits-after), with seed 3512: a plain consumer's lag p99 is 6.1 s, and the newcomer is not live by 185 s.
