@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 )
 
@@ -51,8 +52,9 @@ func Config(dir string) *embed.Config {
 }
 
 // ServeInMemory serves etcd's API with no network, as a synctest bubble needs.
+// hangUp waits for the calls, since a watch that outlasts the server reads its closed database and panics.
 func ServeInMemory(server *embed.Etcd) (_ *bufconn.Listener, hangUp func()) {
-	listener, api := bufconn.Listen(64<<10), v3rpc.Server(server.Server, nil, nil)
+	listener, api := bufconn.Listen(64<<10), v3rpc.Server(server.Server, nil, nil, grpc.WaitForHandlers(true))
 	go api.Serve(listener) //nolint:errcheck // It ends with hangUp.
 	return listener, api.Stop
 }
