@@ -8,12 +8,12 @@ GO_TEST = GOGC=400 go test -exec 'env -u GOGC' -count=1 -timeout 20m -vet=off
 LONG = ^Test(QuickScenarios|PromisesHoldThroughFaults|SmallPullersHaveToShed|MemoryLimitHolds|ARowOfOverAThirdOfTheMemoryLimit|.*Random(SQL|DDL))
 
 # Debug information is an eighth of a first build, and only debuggers use it. Tests and the demo share what they compile.
-build test test-faults: export GOFLAGS := $(shell go env GOFLAGS) -gcflags=all=-dwarf=false -ldflags=-s
+build test test-upgrade test-faults: export GOFLAGS := $(shell go env GOFLAGS) -gcflags=all=-dwarf=false -ldflags=-s
 
 # A fault test must not pass over a panic from which a puller would recover.
 test-faults: export GOTRACEBACK = crash
 
-.PHONY: build demo test test-release test-faults lint generate dist bench clean
+.PHONY: build demo test test-release test-upgrade test-faults lint generate dist bench clean
 
 # Both programs, into bin/.
 build:
@@ -42,6 +42,15 @@ test:
 # Builds the archive and installs from git, then runs the demo from each.
 test-release:
 	go test -count=1 -tags release -run RunsTheDemo ./test
+
+# A rolling upgrade from the last release, under load. EARLIER names its program, which is otherwise built from the history.
+LAST_RELEASE = ef3b092d
+test-upgrade: $(if $(EARLIER),,bin/$(LAST_RELEASE))
+	$(GO_TEST) -v ./test/tables -run RollingUpgrade -earlier "$(if $(EARLIER),$(abspath $(EARLIER)),$$(realpath -qe bin/$(LAST_RELEASE)))"
+
+bin/$(LAST_RELEASE):
+	if git cat-file -e $(LAST_RELEASE) 2>/dev/null; then source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && \
+		git archive $(LAST_RELEASE) | tar -x -C "$$source" && go build -C "$$source" -o '$(abspath $@)' ./cmd/fairfeed; fi
 
 # The long tests, a few seeds of the fault campaign and of the history check, and many of the models, judged on what holds at any speed.
 test-faults: build

@@ -43,6 +43,7 @@ type BatchOptions struct {
 
 	// Positions returns the last position that each part has stored in each epoch, so that those changes can be left out.
 	// It is called only after such a change, once the former parts have stopped.
+	// Store each position under its part and the batch's Epoch. An epoch's may go once every part is a minute past its end.
 	Positions func(context.Context) ([][]byte, error)
 	// AllowRepeats lets the changes of a former part come again if Positions has none of its positions. Set it if you write rows as upserts.
 	AllowRepeats bool
@@ -152,6 +153,7 @@ func (s *Stream) Batches(options BatchOptions) *Batches {
 func newBatches(next func(context.Context) (Event, error), options BatchOptions) *Batches {
 	memory := cmp.Or(options.Memory, NewMemory(cmp.Or(options.MemoryBytes, sorter.DefaultMemoryBytes)))
 	held := sorter.New(memory, diskOrDefault(options.Disk))
+	held.Eager = options.InCommitOrder
 	return &Batches{next: next, maySplit: options.Split, held: held, inCommitOrder: options.InCommitOrder}
 }
 
@@ -224,11 +226,8 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 
 // hold keeps the event's changes even if it fails.
 func (b *Batches) hold(event Event) error {
-	count := 0
-	for range event.Changes() { // The loop may end early, and then the rest comes as another event.
-		count++
-	}
-	encoded, _, _ := change.Cut(event.encoded, count, math.MaxInt)
+	// The lease may lapse meanwhile, since a batch checks that before each change that it hands out.
+	encoded, _, _ := change.Cut(event.encoded, math.MaxInt, math.MaxInt)
 	if err := b.held.Add(encoded); err != nil {
 		return fmt.Errorf("hold changes until their watermark: %w", err)
 	}

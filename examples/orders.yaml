@@ -1,9 +1,11 @@
-# fairfeed subscription create --file examples/orders.yaml
-name: orders-and-payments
-prefixes:
-  - order/
-  - payment/
-ranges:
-  - invoice/2023..invoice/2026
+# fairfeed apply -f examples/orders.yaml
+name: large-orders
+tables:
+  - larkspur.orders
+  - larkspur.returns
+columns:
+  - '!note'
+where:
+  - quantity > 10
 previous_values: true
 scan_rate: 50000

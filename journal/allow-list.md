@@ -31,7 +31,7 @@ It is stricter than the two allowed leaks: the copy that an online schema change
 
 CI plays 1,000 histories. `go test ./internal/tidb/view -run RandomHist -histories 100000` takes about six minutes on four cores, and passes: 3.1 million commits, 780,000 commands, 82,000 stops, 35,000 seeks after lost history and 40,000 online schema changes that had to pass. Other seeds may well find more. Eight faults of the product first showed beyond history 15,000, so run it after any change of the package.
 
-Seeds 200,001 to 206,000 did find [one more](bugs/flashback-returns-a-released-column.md), and 300,001 to 500,000 [seven](bugs/flashbacks-and-replays-send-withheld-data.md). All of those now pass. **At one in 30,000, new seeds should be expected to find more.**
+Seeds 200,001 to 206,000 did find [one more](bugs/flashback-returns-a-released-column.md), and 300,001 to 500,000 [seven](bugs/flashbacks-and-replays-send-withheld-data.md). All of those now pass. The next 100,000 had seven more, which led to [another rule for replays](replays.md).
 
 In a subscription that does not withhold, it takes values that enter from outside the rules for public.
 
@@ -44,7 +44,7 @@ In a subscription that does not withhold, it takes values that enter from outsid
 | A drop ends a table | `RECOVER`, a rename and a new exclusion | A recovered table continues the dropped one |
 | A table that is named after a stop has just its name's rules | An online schema change of a renamed table lost the inherited list | Whatever replaces a table inherits its terms too |
 | Where every table is permitted, a shadow table is an ordinary one | A column that only the list withheld came out through the shadow table | A tool's table has its original's terms |
-| Before its first time, the list can go by names | An excluded table was renamed to `x` and dropped. Another `x` was named, and a replay sent the first | `trusted_ts`, below |
+| Before its first time, the list can go by names | An excluded table was renamed to `x` and dropped. Another `x` was named, and a replay sent the first | [The former rules](replays.md) |
 | Listing a column by name releases it | Another rule still hid it, so nothing was printed, and it came when that rule went | It is released only if it comes now |
 | After lost history, the confirmed list answers for the replay | It sent an earlier table of a confirmed name | A name means the table that has it now |
 | Only tables that are sent need printing | `--new-tables` admitted an unfollowed table, and a wider rule opened a dropped table's last changes | Both are printed |
@@ -72,7 +72,7 @@ It missed two faults that a tester found by hand. With two tables renamed out, e
 
 A replay reads times before the command. The command therefore walks the DDLs forward under the former list, and then backward from the new one, and stores each version for which the name would say something else. A verdict changes only at a DDL, where the stream has a schema change to hang it on.
 
-Before the list's first time nothing says what a name meant. Keeping every former list would answer that, and would grow without bound. The list keeps one timestamp instead: since `trusted_ts`, no command has changed the rules or passed a stop, so names mean what streams checked. Before it, a table that exists at the replay's start is sent only if its rows lead to a table that is sent. A replay over a `TRUNCATE` or a swap from before the last change thus lacks that table until the DDL, and the status says so.
+Before the list's first time nothing says what a name meant. The first version kept one timestamp, since which names meant what streams had checked. That leaked, and [the former rules](replays.md) have replaced it.
 
 ## Migration
 

@@ -45,3 +45,4 @@ In `pullers-fail-tables.yaml` a newcomer's backlog was read again from the store
 One puller reading 30,000 to 40,000 shards' history showed neither: it is CPU. A shard of 18 KB costs 0.25 ms and one of 50 KB 0.4 ms, of which about 0.12 is its own gRPC stream, and the gate stops a newcomer at about 70% of the cores.
 Filling 360 slots would take 20 cores. One puller had 220,000 of those shards, one 140,000, and the third none. That run also had lulls after its writes ended, which the small ones did not.
 Streams that are used again would save about a quarter, and were not built. Only a hand-over that keeps the log saves much.
+[A later trace](lost-backlogs.md) found what the lulls were, and that the consumer's sort was a limit too.

@@ -578,4 +578,30 @@ A first version of that test reported a loss, since it waited for the checkpoint
 | Shares of a node's memory are tested at larger rates (`4768219d`) | The same shares. Slight rates now share about evenly, and have a test of their own |
 | Iceberg's commits are compared with the store at each watermark (`2376f6b1`) | As strict. The old oracle took a later time for the commit's |
 | Refusals of `LIKE`, Avro and a route for a future table use other input | Those inputs are valid now, or newly refused. Taken on their authors' word |
-| The file sink's large transaction has 98 MB under 128 MiB (`19c54eee`), and a test of page bounds accepts columns with no index | Not read |
+| The file sink's large transaction has 98 MB under 128 MiB (`19c54eee`), and a test of page bounds accepts columns with no index | Read [later](#the-last-changes) |
+
+## The last changes
+
+Each was read by someone who had not written it.
+
+| Change | Verdict |
+|---|---|
+| The file sink's large transaction has 98 MB under 128 MiB (`19c54eee`) | As strict. Sinks now share their memory, so the former 65 MB would never have reached the disk. The test still demands the status of a full disk, and each row once |
+| The test of page bounds accepts values with no index (`d528a176`) | Sound. A dump of such a file shows no bounds in the row group either, keys are still checked, and a new test has Spark filter such a column |
+| Three Parquet parts with rows of 1 MB moved to [the bug of large rows](bugs/large-rows-pass-small-memory-limit.md) (`d528a176`) | **Kinder.** The README still said so, but the case had lost its expected failure. It has one again |
+| The history check judges lost history from where an imported stream opens (`763a699d`) | [The check was wrong](last-check.md#three-open-alarms). Of five new variations, three must fail |
+| The model of withholding excuses the columns that `--new-tables` prints (`99aeee2a`) | Fair, since the command shows them before it asks. The model is stricter in three other ways |
+| A condition's name that moves to another column stops the stream (`84dd5f5b`) | Stricter. Two tests had expected the leak |
+| "`--columns` leaves it none" counts as a stop (`f7ddcf05`) | Only where conditions move, and any stop with no remedy now fails |
+| A rebuilt shard is told by its id (`ad198654`) | As strict. The two cases that went were about a guess that is gone. An expected failure became a test, with a harder kill |
+| The test of a repeated put in OpenSearch (`72fc50e6`) | Stricter: an owner fails at each write of its state |
+| A held piece reads on if only a former owner has the log (`c39f4a45`) | A new rule, with five cases for two. The former answer is still demanded where the stream has no room |
+| Second copies stay through a snapshot's first pages (`d5626037`) | A new rule, whose patience is pinned on both sides |
+| The stand-in keeps its list of hot shards for a second (`e8f18c1c`) | **Kinder, with cause:** PD keeps its list ready too. But the stall that went is what showed two holes in the scan cap, so a later run says nothing of their fix unless it pauses PD |
+| A reproduction's MySQL client names its character set to MariaDB | The script was wrong. Its steps and its expectation are the same |
+
+## A rewind of some keys
+
+`TestOrderedByTableRowsPassOnlyOtherTablesSchemaChanges` failed once. The copy of the stream with no memory had part of the transaction after a DDL, and lacked three of its rows.
+The test's replica dropped every waiting row at a `Rewind`, although only the keys that the event names come again. It now drops only those, and compares the copies as before.
+That this was the cause is inferred from the partial transaction: the run's events were not recorded, and the failure was not reproduced.

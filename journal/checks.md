@@ -480,5 +480,70 @@ Of seeds 93001 to 93102, 73 passed and one failed. The time allowed cut off 15, 
 
 | Seed | What it showed |
 |---|---|
-| 93039 | `errors`: a stream of an imported generation was told that its history was gone. The refused timestamp was 5.5 s below the one that the check says it needed, which the store still had. Whether the product or the check is wrong is not known |
-| 93012 | It had no verdict after 200 s, while its 16 neighbours passed. It may be slow or stuck |
+| 93039 | `errors`: a stream of an imported generation was told that its history was gone. The refused timestamp was 5.5 s below the one that the check says it needed, which the store still had. [The check was wrong](last-check.md#three-open-alarms) |
+| 93012 | It had no verdict after 200 s, while its 16 neighbours passed. [It is slow](last-check.md#three-open-alarms) |
+
+## Every reproduction, on `5f0f7990`
+
+They had not been played whole since `b854addb`. Five runs shared 12 cores with other work, at a load of 45 to 370, and took 28 minutes.
+**274 of 282 held, and none of the other eight is a regression.** The 24 files of SQL all matched their two MySQL replicas.
+
+| Script | Verdict | Why | Then |
+|---|---|---|---|
+| `operator/etcd-restore-running` | Broken | The machine had no `etcdutl` | Holds with etcd 3.7.4 |
+| `operator/keeper-cut-from-placement` | Broken | It had no `socat` | Holds |
+| `load/stalled-reader-keeps-disk-turn` | Broken | The shell had a variable `CORES`, which the script reads | Holds |
+| `ddl/add-table-after-rename-loses-rows` | Broken | It needs a rename that drops a table by default, which now stops the stream | Holds with [its patch](reproductions/ddl-add-table-after-rename-loses-rows.patch) |
+| `outside/debezium-delete-breaks-its-schema` | Broken | It begins a topic for copies with no snapshot, which is now refused | Holds with [its patch](reproductions/outside-debezium-delete-breaks-its-schema.patch) |
+| `replicas/mariadb-reload-deletes-accented-keys` | Shows | The replica has all 900 rows. MySQL 8.4's client gets MariaDB's answers in latin1, so the script's comparison fails | Holds with [its patch](reproductions/replicas-mariadb-reload-deletes-accented-keys.patch) |
+| `record/known-frozen-http-worker` | Shows | [Open](bugs/frozen-http-worker-keeps-its-part.md), as in `ef3b092d` | |
+| `streams/older-export-drops-sink-identity` | Broken | The import [refuses](bugs/older-export-drops-sink-identity.md) a file that the command of `c298870` saved, as in `ef3b092d` | |
+
+They were played again on `d28306a8`, in the same way and beside `.ci/run`, with three new scripts. **275 of 285 held.** Six of the others are above, all but the two that needed `socat` and no `CORES`.
+
+| Script | Verdict | Why | Played once more |
+|---|---|---|---|
+| `outlets/rebuilt-topic-keeps-truncated-rows` | Broken | Its broker did not compile, with errors in Go's own library, on a day when the shared build cache was being trimmed | Holds |
+| `feed/paused-urgent-snapshot-slows-others` | Broken | A node of the stand-in exited after 0.4 s. **Not traced,** since its log was gone. The rig's ports are random, and may collide | Holds |
+| `reports/webhook-keeps-retired-receiver` | Broken | No first row came within 20 s, before the case begins. **Not traced** | Holds, and so do six more runs |
+| `tables/exchange-with-a-removed-copy-passes` | Shows | The script was wrong, and has been withdrawn. TiDB would refuse that exchange, and the stand-in moves its rows by plain writes | |
+
+## The rolling upgrade from `ef3b092d`
+
+It was last played before placement, zones, the catalog's split and the sinks' driver, so we expected finds. **It found no fault of the product.** It is now `make test-upgrade`.
+
+Three pullers, a process for sinks and a gateway begin on the release, with tokens and zones. Two databases each have 14 copies: in MySQL, MariaDB and PostgreSQL, three sets of real topics, JSON lines, Parquet, S3,
+two webhooks, and Go, plain and gateway consumers. One database withholds a column, rows and tables. Raw keys go to PostgreSQL and two topics. The load is light, at most 400 transactions a second.
+
+The seed orders the restarts, and picks sinks to pause, and to seek before and during the upgrade. DDLs run between all the steps, and one upgraded process is killed while an earlier one is left.
+Then Iceberg, OpenSearch and Redis are added, and everything is deleted and imported twice: from a new export, and from the release's.
+After each of these five steps every copy is compared with the source, and searched for withheld values. Meanwhile the replicas' accounts must add up under every watermark.
+
+| Run | Result |
+|---|---|
+| Seven, while the test was being written | Each ended on a fault of the test, such as an `Ack` with no name, or a table that the release holds back. The last had expected the former consumers to outlast the upgrade |
+| The eighth | It took `incomplete` for a failure, although three tables did wait for an answer. All 37 copies were right. The test now answers as the status says |
+| Seed 1, with no pauses, seeks, kill, tokens or zones | Passes, in 17 minutes at a load of up to 650 |
+| Seed 2, with no tokens or zones, three times | SeaweedFS refused its bucket. Then a `create` got no answer from etcd, at a load of 400 and a low priority. The third passes |
+| Seed 3, twice | A new bucket had the files of another run. The second passes |
+| With a condition that lets withheld rows through | Fails, in all 14 copies |
+
+We first put the refused bucket down to a retry on a busy machine, which was wrong. SeaweedFS calls itself through sockets in `/tmp` that it names after their ports alone, so two runs shared one server. Each now has other ports.
+
+The changelog did not say that upgraded pullers refuse the former Go programs and gateways. The former `consume` exits once the last puller is upgraded, and its successor goes on from its position.
+
+## The reproductions and the upgrade on the last commit
+
+Each commit had one run of everything, on 16 cores that those runs shared, at a load of 100 to 190. The two overlapped for some minutes. `bc63ffc3` is the last that changed the product.
+
+| Commit | Reproductions, as written | Files of SQL that match two replicas | `make test-upgrade`, seed 1 |
+|---|---|---|---|
+| `5b51f43b` | **279 of 284** | 24 of 24 | Passes, in 341 s |
+| `bc63ffc3` | **280 of 285** | 24 of 24 | Passes, in 384 s |
+
+The same five did not hold in both, for [the reasons above](#every-reproduction-on-5f0f7990):
+
+- `ddl/add-table-after-rename-loses-rows`, `outside/debezium-delete-breaks-its-schema` and `replicas/mariadb-reload-deletes-accented-keys`. With their patches, all three hold on `bc63ffc3`.
+- `record/known-frozen-http-worker` and `streams/older-export-drops-sink-identity`, which did not hold in `ef3b092d` either.
+
+The scripts of `operator`, `ops`, `outlets`, `outside` and `public` had etcd 3.7.4, and the others 3.4.16.

@@ -71,3 +71,6 @@ The aim was 4,500 lines with all of this in. No run of five lines is written twi
 | The register's first format | 90 |
 
 The sink still asks the catalog who follows which keys, and what is owed. Those answers are needed between two of its own reads of a topic, so a driver could only pass them through.
+
+A later aim was 4,700 lines, so that this package and `tidb/view` together would be 2,000 shorter. Reading all 5,534 found about 120 that were written twice or that the driver could decide: two searches for a key's form, two loops that glance at a partition, and the asking for a scope.
+Of the table above, checkpoints and topics with no snapshot are themselves required, and brokers with no ids and schemas' names have reproductions and released docs. Dropping the other three would leave about 5,030, and break sinks that were paused under the first format or have lost their register. So none was dropped, and [the sink's own producer](blocks-and-ddls.md#kafkas-own-producer) then added 360.

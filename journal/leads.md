@@ -2,6 +2,13 @@
 
 Suspicions that nobody has followed up. Each comes from a model's reading of the code, unless it says that it was seen. What has been shown is among [the bugs](bugs/README.md).
 
+## Seen in the last runs
+
+- History seed 94064 broke `fenced` twice on starved cores, and passed with room. [Its record was lost unread](last-check.md).
+- The model of withholding takes a copy into a name that is admitted later for public, so it could not see [one leak](bugs/replay-sends-a-table-that-waited.md). Others of that kind may remain.
+- An OpenSearch sink once gave its reader nothing for 100 s.
+- In one of three runs of `pullers-fail.yaml`, a Go consumer of scattered keys [lagged 5.1 s](final-runs.md).
+
 ## Following the store
 
 - `KvScanLock` fails on the in-memory locks of commits in flight. The stand-in has none, so only a unit test meets them.
@@ -9,7 +16,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - On real TiKV, a late lock that was shed may escape regrouping.
 - Each of three batches of about 100 history seeds found a silent loss, since fixed. About 150 runs under other checkers, after `14ac61f`, found none. More seeds may.
 - `tikv/history.go` ignores `Event.Skipped`. That is safe only while nodes cut a catch-up's messages below 8 MiB.
-- A puller that was frozen through an unsafe recovery may offer the rebuilt keys to the record of splits again, and so fail their subscriptions twice.
 
 ## Stalls and lag
 

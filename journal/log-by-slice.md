@@ -21,7 +21,7 @@ So there was a cliff. In a tenth of the scenario on crowded cores, the scan ende
 | **A file for each slice** (`eff7d464`) | Below |
 
 A full disk gives up the oldest file, but the age of one that nobody awaits counts four times. Without that bound, a stalled reader would take the whole disk from the other slices.
-An heir learns what is awaited from the probes of streams that read a snapshot.
+An heir learns what is awaited from the probes of streams that read a snapshot. [Later](lost-backlogs.md) it was made to give up whole slices, and spares first.
 
 One full-size run, on seed 5301, was live at **1.44** times the floor, with one read of history. It had a change to the slots too, so this gain is not isolated. The goal is still missed.
 

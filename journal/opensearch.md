@@ -16,7 +16,7 @@ The trial fed an index through a webhook and 29 lines of glue, and a wider `DECI
 | **The sink maps the columns** | A dynamic mapping takes a `DOUBLE` of 1 for an integer, a decimal for text, and text that begins as a date for a date |
 | **A watermark follows a refresh** | Otherwise it would speak of `GET` and not of searches |
 
-A row can [still come back for a moment](bugs/deleted-document-returns-in-a-replay.md).
+Deletes wait for their checkpoint, or a row [could come back for a moment](bugs/deleted-document-returns-in-a-replay.md).
 
 A trial by another model found that an `INT` which became a `DECIMAL` stayed mapped as `long`. The server cut the fractions off, searches were wrong, and `verify` agreed, since it reads `_source`. The sink now marks its own mappings, and stops when one no longer fits.
 
@@ -39,3 +39,17 @@ The rows run ahead of the watermark, and a deleted one leaves no trace. So the c
 Leaving the changed keys out of both sides was the first plan. It needs them all in memory, and its counts of rows would be short.
 
 The first version reported false differences in two runs of five, under writes. It read the changes with the comparison's own reader, which is `exact`, and such a stream may leave changes out.
+
+## Under TPC-C and kills, with deletes held
+
+`TestDestinationsOutlastTPCCAndKills -soak 20m` was run twice after that fix, at a load of 150 to 600 on 32 cores. **Neither run passed as a test:** in each, one restart of OpenSearch took over the five minutes that the test allows it. No comparison differed.
+
+| Run | Kills of OpenSearch | Compared with MySQL |
+|---|---|---|
+| With Iceberg. It was stopped in its second comparison, since it could not end in time. The disk had been full | 2 | All four sinks after 5 minutes, 677,670 rows. Iceberg and `set=` after 10 |
+| Without Iceberg: all 20 minutes, 76 DDLs, and a puller killed every 40 s | 6, and 17 and 18 of the two Redis servers | OpenSearch, `set=` and `del=` after each five minutes, 0.66 to 1.25 million rows |
+
+A third run, on `ec4c6710` and with Iceberg, played all 20 minutes, with 76 DDLs and 10 kills of OpenSearch. Iceberg, OpenSearch and `set=` equalled MySQL after each of the four rounds, at up to 1.8 million rows, and `del=` after the first three.
+**It too failed as a test:** our limit of 42 minutes ran out in that last comparison.
+
+The rates were not measured again. Their workload has no delete.

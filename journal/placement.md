@@ -112,14 +112,53 @@ We had suspected that each DDL made the stream read all history again. The trace
 - **43002** did not blame a path again. It pauses one puller twice in a row, and a unit test shows that the first figures after the second pause can be from before it, so that the delay seems to grow. That is mended.
   At a load of 170 the replay had one other claim that the lab could not confirm, of full CPUs.
 
+## A puller that limps
+
+`slow/lossy-puller.yaml` at 20% broke a promise at full size: a plain consumer's lag p99 was 6.1 s, and the newcomer was never live.
+We logged every move, every opening of a merged stream and each puller's own verdict. The race worked, and all legs had left within a second. What the puller still did for others was the trouble.
+
+| What the trace showed | Change |
+|---|---|
+| The scan ran at half to two thirds of its speed, with no piece on the lossy puller. Its third of every node's slots lay idle, as a silent member's must, and each time that it lost sight of a home it changed its mind, which holds up grants for 2 s | It *stands aside*: it is no home and has no share |
+| A stream that was sent away ended 1.6 s later, since the error waits behind all that has been written | Its connection is reset |
+| A plain consumer that resumes tries the next puller, which may be the lossy one. There it never has a fresh watermark, and so is given up to 7.5 s. This is inferred from the two that lagged 14 s | It is turned away once |
+| Once its readers had gone, the puller looked fresh to itself: their probes, which carry their verdicts, did not get through either. It kept all its keys for the whole fault | While it limps, slow answers to its heartbeats count as its delay |
+| As the coordinator it took 65 s to move its own slices, where another took 27 to 49 | It does not coordinate |
+| On 18 machines it stayed the heir of others, with no room for copies. When an owner lost power, 12 streams lagged 6 to 11 s | One whose share has been cut is no heir. Not measured alone |
+| On the same machines, two healthy streams were sent away for a slow path while they took a takeover's backlog | The path must carry less than the stream needs. Not measured alone |
+
+These are single runs with seed 3512 or 3513. The tenth had five cores of a machine at a load of 100 to 350.
+
+| Size | Build | Lag p99 | Live at | `scan_cap` |
+|---|---|---|---|---|
+| A tenth | `5f0f7990` | 2.1 s | 174 s | **8 pages** |
+| | Standing aside, and turning away | 3.1 s | 154 s | Held |
+| | And the reset, and limping by heartbeats | 2.0 s | 168 s, with up to 20% withheld | Held |
+| | And counting that as delay | 3.5 s | 152 s | **7 pages** |
+| Full | `5f0f7990`, invalid with 8% withheld | 13.4 s | Never: 95% scanned at 185 s | Held |
+| | Standing aside, turning away and the reset | 3.4 s | Never: the puller stopped limping at 75 s, and the scan ended at about 173 s | **9 pages** |
+| | All but the last two rows above, invalid with 21% withheld | 7.2 s | Never | Held |
+| | **`31c0d053`: all of them** | **2.7 s** | **171.2 s,** where the check asks 170 | Held |
+
+With everything in but the rule for heirs, a tenth of `thin-path.yaml` had a p99 of 3.2 s, and of `starved-puller.yaml` at 25% 2.4 s. Both were cut to about a minute.
+
+| We thought | What happened |
+|---|---|
+| The newcomer's backlog was read again from the store | It had not finished its scan |
+| A share can be lent as soon as etcd says that its puller stands aside | The share had also covered the pages that it still ran, and a node saw nine. A home now waits for the puller's own word, and counts what it holds for as long as it is silent |
+| A puller should move to its new homes before etcd tells the others, so as never to lend a share that they lend too | On 18 machines a node saw seven pages, in two runs of three, just after placement had stalled for 2 s. By reading, the homes' pause for agreement had run out by the time that the other 17 moved. All now move by etcd, and only a home that counts a puller's tasks lends its share |
+| A request that has been given up is gone | The seventh page came 50 s after the last piece had left. We infer that the kernel was still sending it on a closed socket, so connections for pages now close with a reset |
+| A puller could drop out of the heirs while it limps | Not built. Heirs would come and go with each lull, and `cluster wait` would wait for that. The stored share does not flap |
+
 ## What is left of the detectors
 
 | Detector | Outcome |
 |---|---|
-| A leg's news that its puller has lost a node | **Deleted.** This is a weaker promise: the leg now leaves at its first stall, after 650 ms where it took 150. Over three partitions at a tenth of the size, the longest lags were 1.6, 1.6 and 1.7 s, from 1.3, 1.4 and 1.6. With no second copies they were 5.5 to 6.2 s, from 5.6 to 8.6 |
+| A leg's news that its puller has lost a node | Stays. It chooses no place, and only has the leg ask sooner. We deleted it once, which was wrong: nothing else can tell a reader before the first stall, so a leg left after 650 ms where it had taken 150. Over three partitions at a tenth of the size, the longest lags without it were 1.6, 1.6 and 1.7 s, and with it 1.3, 1.4 and 1.6. With no second copies they were 5.5 to 6.2 s, and 5.6 to 8.6 |
 | Half the weight for a puller that "may only be registering" | Replaced by seeing it register |
 | Comparing the nodes that two pullers hear | Stays. An heir with no copy has nothing to race with, and a cut-off owner is not late by its median node |
-| Crowding's rests | They choose no place. They make probes and small messages rarer on a full puller |
+| Crowding's rests | They choose no place. They make probes and small messages rarer on a full puller. The rest between probes goes by the number of legs alone. Without it, probes and reopened legs took [a seventh of an overloaded puller](crowding.md) |
+| A former owner keeps legs that are far behind | Stays, beside the hand-over's wait. That wait sees only open legs, and ends after three minutes. A held piece has no leg, and reads on from the former owner, which is late if it was relieved |
 
 ## What stands between a failure and 2 s
 
@@ -130,6 +169,9 @@ A starved puller sends a merged stream away when that is 2.2 s behind, and with 
 
 ## Left to try
 
+- The lossy puller's slices moved after 34 s, and then twice more for little gain. A scan loses about 5 s as the fault begins.
+- Behind links of 8 Mbit/s, relief may recut as a scan begins. `overload/thin-links.yaml` was then live at 93 to 124 s in three runs of five, with no puller limping in the two that were traced. It was 57 to 68 s in four runs of `5f0f7990`, and 50 to 78 in four with second copies given up at a scan's first pages again.
+- Four of the seeds 6401 to 6405 of `slow/campaign.yaml` fail `fresh_after_faults`, by up to 16 s, before these changes and after. So does 6411 of the next seven. In each, one node owed over 30 s to snapshots, and led under half of the store, so the check allowed no more time.
 - A reader that is behind its own thin link tries each copy, about five times a leg in 150 s.
 - A share comes back by a third every five minutes, so a puller that was slow for half a minute carries less for up to 40.
 - A stream that opens anew knows no former owner. A puller could read a peer's log where it now reads the store, which would also cover that.

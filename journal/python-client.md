@@ -19,6 +19,13 @@ A row converts a column only when it is read. On a snapshot of 400,000 rows of s
 | One `DECIMAL` | 227,000 | 232,000 |
 | All six, as `dict(row)` | 73,000 | 72,000 |
 
+Three later runs, at a load of 140 to 300, alternated with a bare loop over gRPC's messages that converts nothing. In thousands of rows for a second of the process's CPU:
+
+| The loop reads | The client | Bare |
+|---|---|---|
+| One `DECIMAL` | 167, 184, 164 | 352, 384, 335 |
+| All six | 63, 63, 78 | 129, 117, 191 |
+
 The goal was 200,000. What stands in the way of whole rows is the API's message for each value, which costs Python about 2 µs to reach and convert. Only a columnar encoding would remove that.
 
 ## Decisions

@@ -32,9 +32,11 @@ All on three cores of a machine under other load, with the store, the pullers, M
 | `set=`, a snapshot of 300,000 rows of 185 bytes, two lanes | 82,000, 92,000 and 90,000 rows a second |
 | A bare pipeline of `SET` | 283,000, 336,000 and 436,000 |
 
+At a load of 220, three more runs of `del=` had a p50 of 23 to 25 ms, and a p99 of 168, 123 and 72 ms, so two missed the goal of 100. A bare `DEL` after each commit, alternating with those, had 0.1 ms, and 5, 4 and 8 ms.
+
 The script makes three or four calls for a row, where the bare writer makes one. That was not profiled. The versions took 94 bytes a row.
 
-`set=` also followed TPC-C for four times five minutes, with an append-only file. There were 82 DDLs and bulk deletes, and 41 kills of Redis or of the puller that ran the sink. After each five minutes all rows equalled MySQL's: 0.9 to 1.5 million. `del=` had no such run.
+`set=` also followed TPC-C for four times five minutes, with an append-only file. There were 82 DDLs and bulk deletes, and 41 kills of Redis or of the puller that ran the sink. After each five minutes all rows equalled MySQL's: 0.9 to 1.5 million. `del=` had [such a run later](opensearch.md#under-tpc-c-and-kills-with-deletes-held), as a cache that was filled every five minutes. Of its 380,000 to 680,000 entries that were left each time, none was stale.
 
 ## What today's sinks share, and what they do not
 
@@ -44,6 +46,17 @@ The script makes three or four calls for a row, where the bare writer makes one.
 | Sweeps | Webhooks', into `sink/sweep.go` | Replicas have no versions, and mark rows. Kafka must read its topics back |
 | Batching | Webhooks' lanes. Kafka's two ways to spill gave way to the streams' sorter | Replicas' chunks, which a window of net changes is to replace |
 | Owners, restores | Nothing more. `resume.go` already judged for all | Most of those lines read and write a released stored format: registers, markers, progress tables |
+
+**The scope** has since moved too. Six sinks asked the catalog what their part stands for, some through etcd and some from the cache. The driver now reads etcd before `Open`, an epoch and a clear, and the cache before a DDL and a flush.
+That saved no line: the checks of errors that went are as long as `scope.go`. These calls remain, and each must come between two of a destination's own requests:
+
+| Call | Made by | Why the driver cannot make it |
+|---|---|---|
+| `Confirm`, `CheckEpoch` | All | A fence counts only between the last write and the commit |
+| `Reserve`, `Vouch` | Files, replicas, raw PostgreSQL | It precedes a number or a position that only the writer knows it will use |
+| `Owed`, `Rescan` | Kafka, keyed, Iceberg, replicas | The destination's stored state says what it lacks. `addressed.Owe` is the one rule |
+| `Knows`, `Delivers` | All that adopt | The owner is read under the destination's lock. `CheckOwnerIsGone` is the one rule |
+| `TakenUnscanned`, `NoteAllSeen` | Kafka alone | |
 
 The estimate that today's sinks would shrink by a fifth was wrong. The six decisions have the same names in each, but most of their lines are about one destination's ways to fail.
 
@@ -61,7 +74,7 @@ The estimate that today's sinks would shrink by a fifth was wrong. The six decis
 `TestEverySinkConforms` has eight chapters and one oracle, on real pullers and a real MySQL as the source. A model of the stream would have been quicker, but it would have had to repeat the catalog's rules for five kinds of sink.
 
 To fail "each call" of any protocol, a proxy tells requests apart by their first words, and fails each kind once before it is delivered and once after. One run failed 72 calls in memory, 70 to Redis, 214 and 192 to the two databases, and 4 to a webhook.
-Kafka's calls fail only before their effect, on the stand-in broker, and none is held. A folder has no calls to fail, so its owners are only changed. Their own tests cover those.
+Kafka's calls fail only before their effect, on the stand-in broker, and none is held. A folder has no calls to fail, so its owners are only changed. Their own tests cover those. Every scheme has a target. The suite plays tables, so PostgreSQL's table of raw keys has only its own tests.
 
 A fault is planted for each chapter, and the suite must find it. The first one for crashes, a store that confirms lost rows, was found only if no later failure had them sent again. It was replaced by one that cannot heal.
 

@@ -88,6 +88,25 @@ With five and eight busy loops on those cores for 6 s from the waking, it was **
 In the three bad runs, transactions stayed open for 5 to 6 s, and the survivors regrouped 1,300 to 1,600 shards. Those waited up to 3 s to be registered again, so the subscriptions with the clients' keys lagged 2 to 3 s more than the others.
 In one we also logged the moves: after 1.5 s of silence some pieces left a starved puller for one that was not ready, and came back 2 to 5 s later.
 
+## With the store in zones, on 32 cores
+
+Both runs were cut to 142 s, and their host withheld under 1%.
+
+| Cores | Fresh again at | Longest lag after the waking | Work that waited |
+|---|---|---|---|
+| 18 for the pullers and 14 for the lab. **Invalid:** the lab's were 97% busy from 83 s | **93 s** | 3.7 s | 84 ms |
+| `--cores shared`. Valid: 83% at most through the recovery | 76 s | 3.2 s | **135 ms,** at 8.5 s |
+
+With zones, the lab's counting proxies leave it under three of its 14 cores, while two frozen pullers keep six idle. So play this with `--cores shared`.
+We did not trace the first run's tail. At 77 s the survivors begin 300,000 new second copies, so a recovery that is not over by then has those for rivals.
+
+**The work that waited is the product's,** and has nothing to do with the zone. Each puller's window may keep 30 ms at a node. Three pullers reach 88 to 94 ms, six reached 101 and 135, and eight 153.
+A home now gives leave to three windows, or to two if more pullers have queues. Each node has its own order, so no puller is left to register alone at the end. Nothing changes for three pullers.
+A lower target for each window was not built: with 18 pullers it would be under one catch-up's time, and every window would close. At a tenth of the size, streams were fresh as soon as before, 10 s after the election.
+
+**A woken node's replay was not made cheaper.** It costs 1.0 to 1.3 s of a core and 40 MB. We had it skip the shards that nobody watches, and that gained nothing: two thirds are still watched, by the pullers that froze with it.
+Dropping its shards before the replay would end the cost, but would spare those pullers a backlog, which is kinder.
+
 ## Not changed
 
 - **An heir with no second copy [waits for placement](bugs/heirs-wait-for-placement.md).** A GC hold is no proof that history is whole, since a collector may pass it. With second copies, which are the default, `metadata-outage.yaml` has a longest lag of 0.23 s.

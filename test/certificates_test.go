@@ -16,7 +16,7 @@ func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "openssl")
 	sh := (&lab{bin: demo.bin}).shell(t)
-	sh.ok(shellBlock.FindStringSubmatch(readPage(t, "docs/security.md"))[2])
+	sh.ok(firstBlock(t, "docs/security.md"))
 	var revoked atomic.Bool
 	var connections sync.Map
 	config := mutualTLS(t, sh.dir)

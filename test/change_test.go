@@ -32,6 +32,14 @@ func TestChangeKeepsThePositionAndScansOnlyWhatIsAdded(t *testing.T) {
 	sh.ok(`fairfeed subscription create grow --prefix grow/a/ --prefix grow/c/`)
 }
 
+func TestAChangeSaysWhatTheCopyLosesBeforeItAsks(t *testing.T) {
+	sh := newShell(t)
+	sh.ok(`fairfeed subscription create losing --table larkspur.orders --table larkspur.returns --columns '!note'`)
+	sh.fails(`fairfeed subscription change losing --remove-table larkspur.returns`, "The copy drops larkspur.returns")
+	sh.fails(`fairfeed subscription change losing --rescan-table larkspur.orders`, "The copy reloads larkspur.orders")
+	sh.prints(`! fairfeed subscription change losing --remove-table larkspur.returns --columns '' 2>&1`, "Newly sent", "The copy drops larkspur.returns")
+}
+
 func TestOpenStreamsFollowAChange(t *testing.T) {
 	sh := newShell(t)
 	sh.ok(`put open/a/1 a; put open/b/1 b; fairfeed subscription create open --prefix open/a/`)

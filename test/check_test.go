@@ -63,7 +63,7 @@ func TestCheckNamesWhatKeepsItFromTheStore(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "openssl")
 	sh := (&lab{bin: demo.bin}).shell(t)
-	sh.ok(shellBlock.FindStringSubmatch(readPage(t, "docs/security.md"))[2])
+	sh.ok(firstBlock(t, "docs/security.md"))
 	plain, secure := startStoreBehindTLS(t, sh.dir)
 	closed := testtool.Listen(t)
 	check(t, closed.Close())

@@ -99,7 +99,7 @@ func TestGatewayGrantsOnlyWhatItsCallersTokenDoes(t *testing.T) {
 		testtool.Find(t, tool)
 	}
 	sh := (&lab{bin: demo.bin}).shell(t)
-	sh.ok(shellBlock.FindStringSubmatch(readPage(t, "docs/security.md"))[2])
+	sh.ok(firstBlock(t, "docs/security.md"))
 	plainPD, securePD := startStoreBehindTLS(t, sh.dir)
 	const certificate = ` --tls-cert feed1.pem --tls-key feed1.key `
 	_, puller := startServer(sh, `fairfeed serve --pd https://`+securePD+` --listen 127.0.0.1:0 --data-dir data`+certificate+

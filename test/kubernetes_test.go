@@ -102,7 +102,7 @@ func TestTheManifestsPodsServeThroughARollingRestart(t *testing.T) {
 	store, sh := bareStore(t)
 	pods := []*pod{newPod(sh, 0, store.Placement.Address), newPod(sh, 1, store.Placement.Address)}
 	hosts := regexp.MustCompile(`:\d+(,|$)`).ReplaceAllString("IP:"+pods[0].address+",IP:"+pods[1].address, "$1")
-	sh.ok(strings.Replace(shellBlock.FindStringSubmatch(readPage(t, "docs/kubernetes.md"))[2], "DNS:*.fairfeed.tidb.svc", hosts, 1))
+	sh.ok(strings.Replace(firstBlock(t, "docs/kubernetes.md"), "DNS:*.fairfeed.tidb.svc", hosts, 1))
 	for _, p := range pods {
 		p.start()
 	}

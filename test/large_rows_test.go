@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -113,6 +114,22 @@ func TestARowOfOverAThirdOfTheMemoryLimitFits(t *testing.T) {
 	check(t, awaitRows(ctx, servingLine.FindStringSubmatch(puller.stderr.String())[1], 1, func() {}))
 	var wrong error
 	if peak := puller.Usage().PeakRSSBytes >> 20; peak > limitMiB {
+		wrong = fmt.Errorf("the peak is %d MiB of %d", peak, limitMiB)
+	}
+	testtool.KnownIssue(t, "large-rows-pass-small-memory-limit", wrong)
+}
+
+// Rows of 1 MB peak on either side of the limit, so these are larger.
+func TestThreePartsOfLargeRowsFitInASmallSinkProcess(t *testing.T) {
+	const limitMiB = 128
+	store := newLab(t, "pullers.flags=[--sinks, none]", "store.data=[{range: [0, 20], rows_per_shard: 2, value_bytes: [[6000000, 1]]}]")
+	sh := store.shell(t)
+	host := sh.start(fmt.Sprintf(`exec fairfeed serve --pd %s --listen 127.0.0.1:0 --data-dir data --sink-dir . --sinks only --memory-limit %dMiB`, store.pd, limitMiB))
+	host.await("msg=serving")
+	sh.ok(`until fairfeed subscription create big --range .. --sql-keys-only --parts 3 --sink 'file:big?format=parquet'; do sleep 0.2; done`)
+	host.until("wrote the snapshot", func() bool { return strings.Contains(sh.ok(`fairfeed subscription list`), "running") })
+	var wrong error
+	if peak := host.Usage().PeakRSSBytes >> 20; peak > limitMiB {
 		wrong = fmt.Errorf("the peak is %d MiB of %d", peak, limitMiB)
 	}
 	testtool.KnownIssue(t, "large-rows-pass-small-memory-limit", wrong)

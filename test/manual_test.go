@@ -14,14 +14,13 @@ import (
 	"github.com/fairfeed/fairfeed/lab/pgserver"
 	"github.com/fairfeed/fairfeed/lab/proc"
 	"github.com/fairfeed/fairfeed/test/kafkaserver"
+	"github.com/fairfeed/fairfeed/test/manual"
 )
 
 var (
-	// A comment just above a block says why it is not run here. An output block just below has lines that it must print, in order.
-	shellBlock = regexp.MustCompile("(?s)(<!-- not run: [^\n]*-->\n)?```sh\n(.*?)```(?:\n\n```output\n(.*?)```)?")
-	goBlock    = regexp.MustCompile("(?s)```go\n(.*?)```")
-	localLink  = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
-	heading    = regexp.MustCompile(`(?m)^#+ (.*)`)
+	goBlock   = regexp.MustCompile("(?s)```go\n(.*?)```")
+	localLink = regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
+	heading   = regexp.MustCompile(`(?m)^#+ (.*)`)
 	// What a heading loses when it becomes an anchor.
 	punctuation = regexp.MustCompile(`[^\w -]`)
 )
@@ -34,29 +33,23 @@ func readPage(t *testing.T, page string) string {
 	return string(text)
 }
 
+// firstBlock returns the first commands of a page.
+func firstBlock(t *testing.T, page string) string { return manual.Blocks(readPage(t, page))[0].Script }
+
 // playPage runs a page's commands against the demo, in one directory. Addresses are pairs of the page's and the test's.
 func playPage(t *testing.T, page string, addresses ...string) {
 	places := strings.NewReplacer(append(addresses, "127.0.0.1:7480", demo.server, ".read examples/", ".read $REPOSITORY/examples/", "bin/files", demo.files, "bin/", "")...)
 	sh := demo.shell(t)
-	for _, block := range shellBlock.FindAllStringSubmatch(readPage(t, page), -1) {
-		if block[1] != "" {
-			continue
-		}
+	for _, block := range manual.Blocks(readPage(t, page)) {
 		t.Run(filepath.Base(page), func(t *testing.T) {
 			for _, tool := range []string{"grpcurl", "curl", "jq", "duckdb", "kcat"} {
-				if strings.Contains(block[2], tool+" ") {
+				if strings.Contains(block.Script, tool+" ") {
 					testtool.Find(t, tool)
 				}
 			}
 			sh.t = t
-			printed := sh.ok(places.Replace(block[2]))
-			rest := "\n" + printed
-			for line := range strings.Lines(block[3]) {
-				_, after, found := strings.Cut(rest, "\n"+line)
-				if !found {
-					t.Fatalf("%s\nprinted:\n%.3000s\nwant among it:\n%s", block[2], printed, block[3])
-				}
-				rest = "\n" + after
+			if printed := sh.ok(places.Replace(block.Script)); !block.Agrees(printed) {
+				t.Fatalf("%s\nprinted:\n%.3000s\nwant among it:\n%s", block.Script, printed, block.Output)
 			}
 		})
 	}
@@ -69,7 +62,7 @@ func TestManualCommandsWork(t *testing.T) {
 	}
 }
 
-func TestRecipesWork(t *testing.T) {
+func TestCommandsForKafkaAndRawKeysWork(t *testing.T) {
 	t.Parallel()
 	kafka := kafkaserver.StartFor(t, kafkaserver.Config{})
 	testtool.Find(t, "psql")
@@ -79,7 +72,8 @@ func TestRecipesWork(t *testing.T) {
 	}
 	check(t, err)
 	defer database.Close()
-	playPage(t, "docs/recipes.md", "127.0.0.1:5433", database.Address, "127.0.0.1:9092", kafka.Addrs[0], "127.0.0.1:8080", proc.NewAddress())
+	playPage(t, "docs/kafka.md", "127.0.0.1:9092", kafka.Addrs[0])
+	playPage(t, "docs/raw-keys.md", "127.0.0.1:5433", database.Address, "127.0.0.1:8080", proc.NewAddress())
 }
 
 func TestFirstTrialWorks(t *testing.T) {

@@ -43,7 +43,7 @@ func TestSecuredCluster(t *testing.T) {
 	testtool.Find(t, "openssl")
 	testtool.Find(t, "curl")
 	sh := (&lab{bin: demo.bin}).shell(t)
-	sh.ok(shellBlock.FindStringSubmatch(readPage(t, "docs/security.md"))[2])
+	sh.ok(firstBlock(t, "docs/security.md"))
 	plainPD, securePD := startStoreBehindTLS(t, sh.dir)
 
 	var pullers [2]*job
@@ -133,10 +133,10 @@ func checkRecipesTakeAConsumersToken(sh shell) {
 }
 
 func checkMetricsAreDocumented(t *testing.T, metrics string) {
-	manual := readPage(t, "docs/monitoring.md")
+	manual := readPage(t, "docs/metrics.md")
 	for _, name := range regexp.MustCompile(`# TYPE fairfeed_(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		if !regexp.MustCompile("`" + name[1] + "[`{]").MatchString(manual) {
-			t.Errorf("docs/monitoring.md leaves out %s", name[1])
+			t.Errorf("docs/metrics.md leaves out %s", name[1])
 		}
 	}
 }

@@ -37,7 +37,7 @@ func TestPullersReportTheirLag(t *testing.T) {
 
 func TestExampleFileCreatesASubscription(t *testing.T) {
 	newShell(t).prints(`fairfeed subscription create --file "$REPOSITORY/examples/orders.yaml"
-		fairfeed subscription describe orders-and-payments`, "order/  payment/", "invoice/2023..invoice/2026", "at most 50000 rows/s")
+		fairfeed subscription describe large-orders`, "larkspur.returns", "!note", "quantity > 10", "at most 50000 rows/s")
 }
 
 func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {

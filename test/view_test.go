@@ -16,7 +16,7 @@ func TestAConsumersTokenReadsNoLegOfANarrowedSubscription(t *testing.T) {
 		testtool.Find(t, tool)
 	}
 	sh := (&lab{bin: demo.bin}).shell(t)
-	sh.ok(shellBlock.FindStringSubmatch(readPage(t, "docs/security.md"))[2])
+	sh.ok(firstBlock(t, "docs/security.md"))
 	plainPD, _ := startStoreBehindTLS(t, sh.dir)
 	_, puller := startServer(sh, `fairfeed serve --pd `+plainPD+` --listen 127.0.0.1:0 --data-dir data --sink-dir . `+
 		`--tls-cert feed1.pem --tls-key feed1.key --tls-ca ca.pem --access-file access.txt`)

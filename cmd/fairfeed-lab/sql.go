@@ -29,7 +29,7 @@ func newSQLCommand() *cobra.Command {
 		host, port, _ := net.SplitHostPort(address)
 		fmt.Printf("Ready. Connect with: mysql -h %s -P %s -u root\n", host, port)
 	}}
-	cmd.Flags().StringVar(&config.PD, "pd", demoPD, "the placement server's `HOST:PORT`")
+	cmd.Flags().StringVar(&config.PD, "pd", demoPD, "PD's `HOST:PORT`")
 	cmd.Flags().StringVar(&config.Listen, "listen", "127.0.0.1:4000", "the `HOST:PORT` for MySQL's clients")
 	format := cmd.Flags().String("row-format", "2", "TiDB's row `FORMAT`: 1, 2, or mixed, which takes turns and adds checksums")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -33,7 +33,7 @@ three standing subscriptions stay fresh while a large new one scans.`,
 	}
 	var sets []string
 	options := newOptions(cmd, &sets)
-	freePorts := cmd.Flags().Bool("free-ports", false, "pick free ports, instead of "+demoPD+" for placement and 7480 up for pullers")
+	freePorts := cmd.Flags().Bool("free-ports", false, "pick free ports, instead of "+demoPD+" for PD and 7480 up for pullers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		const year = 365 * 24 * 3600
 		sets = append(sets, fmt.Sprint("duration_s=", year), fmt.Sprint("wall_limit_s=", year), "pass=[]")
@@ -44,7 +44,7 @@ three standing subscriptions stay fresh while a large new one scans.`,
 		if !*freePorts {
 			options.PD = demoPD
 		}
-		fmt.Printf("Starting %d storage nodes with %d shards, and %d pullers...\n", s.Store.Nodes, s.Store.Shards, s.Pullers.Count)
+		fmt.Printf("Starting %d simulated TiKV nodes with %d Regions, and %d pullers...\n", s.Store.Nodes, s.Store.Shards, s.Pullers.Count)
 		options.Progress, options.ProgressEvery = os.Stdout, 2*time.Second
 		options.Ready = func(pd string, pullers []string) { suggest(s, options, pd, pullers) }
 		_, err = run.Run(cmd.Context(), s, *options)
@@ -82,11 +82,11 @@ func suggest(s *scenario.Scenario, options *run.Options, pd string, pullers []st
 	}
 	fmt.Printf(`%[1]s
 
-%[7]sWrite a row and watch it arrive, in another terminal:
+%[7]sWrite a raw key and watch it arrive, in another terminal:
 
-  %[2]s subscription create orders --prefix order/%[4]s
-  %[3]s put order/1 paid%[5]s
-  %[2]s consume orders%[4]s
+  %[2]s subscription create notes --prefix note/%[4]s
+  %[3]s put note/1 hello%[5]s
+  %[2]s consume notes%[4]s
 
 The status page is at http://%[6]s/. Ctrl-C stops everything.
 

@@ -28,7 +28,7 @@ func newDeleteCommand() *cobra.Command {
 
 func writeCommand(use, short string, arguments int, write func(ctx context.Context, pd string, args []string) (uint64, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments)}
-	pd := cmd.Flags().String("pd", demoPD, "the placement server's `HOST:PORT`")
+	pd := cmd.Flags().String("pd", demoPD, "PD's `HOST:PORT`")
 	timeout := cmd.Flags().Duration("timeout", 10*time.Second, "how long to wait for the store")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if args[0] == "" {

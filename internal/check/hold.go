@@ -47,7 +47,7 @@ func (c *checker) checkSafepoint() (held bool, release func()) {
 	case safepoint == 0:
 		c.pass("safepoint", "nothing has been collected yet, and a hold is accepted")
 	case lowest < safepoint:
-		c.say(Warned, "safepoint", `See "Garbage collection without TiDB" in docs/operating.md.`,
+		c.say(Warned, "safepoint", `See "Garbage collection without TiDB" in docs/raw-keys.md.`,
 			"the collector ignores holds, so a consumer that falls about %s behind needs a new snapshot", age)
 	default:
 		c.pass("safepoint", "it is %s old, and the collector heeds holds", age)

@@ -224,7 +224,7 @@ func (p *proof) failRead(check string, err error) {
 		p.say(Failed, check, "Look for a TiKV whose read pool is full, or for a transaction that hangs. Or give a longer --timeout.",
 			"the store has served no page for %s", p.Patience)
 	case status.Code(err) == codes.OutOfRange:
-		p.say(Failed, check, `Give a shorter --for, and see "Garbage collection without TiDB" in docs/operating.md.`,
+		p.say(Failed, check, `Give a shorter --for, and see "Garbage collection without TiDB" in docs/raw-keys.md.`,
 			"the store has collected history in spite of the hold")
 	case change.IsTooLarge(err):
 		p.say(Failed, check, "Leave that row's keys out of your subscriptions. docs/limits.md has the limit.", "a row is too large to read")

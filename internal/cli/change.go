@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/cli/notation"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
@@ -25,25 +26,26 @@ func given(values []string) *fairfeedv1.Rules {
 func newChangeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "change NAME",
-		Short: "Add, remove or scan again some keys, or change the number of parts",
-		Long: `Add, remove or scan again some keys, or change the number of parts.
+		Short: "Change the tables, columns, rows, keys or parts",
+		Long: `Change what a subscription follows, or the number of its parts.
 
-The position is kept. Consumers are told to clear the keys that are removed or scanned again.
-A change of parts ends their streams.`,
-		Example: `  fairfeed subscription change orders --add-prefix refund/
-  fairfeed subscription change orders --rescan-range order/2024..order/2025
-  fairfeed subscription change orders --parts 8`,
+It keeps its position. Only what is added or altered is scanned, and what is removed
+is cleared from the copy. A change of parts ends the consumers' streams.`,
+		Example: `  fairfeed subscription change shop --add-table shop.refunds
+  fairfeed subscription change shop --columns 'shop.users: !password'
+  fairfeed subscription change shop --rescan-table shop.orders
+  fairfeed subscription change shop --parts 8`,
 	}
 	flags := cmd.Flags()
 	request := &fairfeedv1.ChangeSubscriptionRequest{
 		Add: keyFlags(flags, "add-", "follow"), Remove: keyFlags(flags, "remove-", "stop following"), Rescan: keyFlags(flags, "rescan-", "scan again"),
 	}
 	// The last rule to match decides, so additions and removals stay in the order typed.
-	removes := false
+	var removed []string
 	tableFlag(flags, "add-table", "follow", &request.AddTables)
 	tableFlagFunc(flags, "remove-table", "stop following", func(rule string) {
 		if rule = strings.TrimSpace(rule); rule != "" && rule[0] != '#' {
-			request.AddTables, removes = append(request.AddTables, filter.Subtraction(rule)), true
+			request.AddTables, removed = append(request.AddTables, filter.Subtraction(rule)), append(removed, rule)
 		}
 	})
 	tableFlag(flags, "rescan-table", "scan again", &request.RescanTables)
@@ -51,24 +53,23 @@ A change of parts ends their streams.`,
 	var newTables []string
 	permissionFlags(flags, &newTables, &request.Swaps, &request.Renames)
 	flags.Uint32Var(&request.Parts, "parts", 0, "divide the keys anew among `N` consumers")
-	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "scan neither the keys that are added nor those that change parts")
-	flags.BoolVar(&request.Snapshot, "snapshot", false, "scan the keys that are added or change parts, although the subscription began with no snapshot")
+	flags.BoolVar(&request.ChangesOnly, "changes-only", false, "send no existing rows for what is added or altered, or changes parts")
+	flags.BoolVar(&request.Snapshot, "snapshot", false, "send those rows, although the subscription began with no snapshot")
 	flags.BoolVar(&request.SqlKeysOnly, "sql-keys-only", false, sqlKeysHelp)
 	addForceFlag(cmd)
 	return remote(cmd, func(in *invocation, args []string) error {
 		request.Name, request.Columns, request.Where, request.NewTables = args[0], given(*columns), given(*where), given(newTables)
 		ofRules := len(request.AddTables) > 0 || request.Columns != nil || request.Where != nil ||
 			request.NewTables != nil || request.Swaps != 0 || request.Renames != 0
-		clears := request.Columns != nil || request.Where != nil ||
-			removes || hasKeys(request.GetRemove()) || hasKeys(request.GetRescan()) || len(request.GetRescanTables()) > 0 || request.GetParts() > 0 && !request.GetChangesOnly()
+		losses := lossesOf(request, removed)
 		switch {
 		case flags.Changed("parts") && request.GetParts() == 0:
 			return usagef("--parts must be at least 1")
-		case !clears && !hasKeys(request.GetAdd()) && !ofRules && request.GetParts() == 0:
-			return usagef("nothing to change: give keys to add, remove or rescan, or --parts, --columns or --where")
+		case losses == nil && !hasKeys(request.GetAdd()) && !ofRules && request.GetParts() == 0:
+			return usagef("nothing to change: give tables or keys to add, remove or rescan, or --parts, --columns or --where")
 		}
 		if !forced(cmd) {
-			if err := in.confirmChange(request, ofRules, clears); err != nil {
+			if err := in.confirmChange(request, ofRules, losses); err != nil {
 				return err
 			}
 		}
@@ -89,9 +90,25 @@ A change of parts ends their streams.`,
 	})
 }
 
-// confirmChange shows what a change would newly send, and asks if that may surprise or if the change clears keys.
-func (in *invocation) confirmChange(request *fairfeedv1.ChangeSubscriptionRequest, ofRules, clears bool) error {
-	question := fmt.Sprintf("Have the consumers of subscription %s clear some of their keys?", request.Name)
+// lossesOf says what a change takes from the copy, for good or until it has come again.
+func lossesOf(request *fairfeedv1.ChangeSubscriptionRequest, removedTables []string) (losses []string) {
+	add := func(applies bool, loss string) {
+		if applies {
+			losses = append(losses, loss)
+		}
+	}
+	add(removedTables != nil, "The copy drops "+strings.Join(removedTables, ", ")+", unless it is an archive.")
+	add(hasKeys(request.Remove), "The copy loses the removed keys.")
+	add(request.RescanTables != nil, "The copy reloads "+strings.Join(request.RescanTables, ", ")+".")
+	add(hasKeys(request.Rescan), "The copy reloads the keys that are scanned again.")
+	add(request.Columns != nil || request.Where != nil, "The copy may lose columns or rows, and reload the tables whose rules change.")
+	add(request.Parts > 0 && !request.ChangesOnly, "The copy reloads the rows that change parts.")
+	return losses
+}
+
+// confirmChange shows what a change would newly send, and asks if that may surprise or if the copy has losses.
+func (in *invocation) confirmChange(request *fairfeedv1.ChangeSubscriptionRequest, ofRules bool, losses []string) error {
+	question, clears := fmt.Sprintf("Change subscription %s?", request.Name), losses != nil
 	isPattern := func(names [2]filter.Pattern) bool { return names[0].Plain == "" || names[1].Plain == "" }
 	if ofRules && (clears || request.NewTables != nil || slices.ContainsFunc(filter.Accepted(request.AddTables), isPattern)) {
 		preview := proto.CloneOf(request)
@@ -112,6 +129,9 @@ func (in *invocation) confirmChange(request *fairfeedv1.ChangeSubscriptionReques
 	}
 	if !clears {
 		return nil
+	}
+	for _, loss := range losses {
+		in.cmd.PrintErrln(notation.Message(loss))
 	}
 	return confirm(in.cmd, question)
 }

@@ -46,12 +46,12 @@ func newCheckCommand() *cobra.Command {
 	o.config.Store.LinkSpeed, o.config.CompareBytes = 10e9/8, 256<<20
 	cmd := &cobra.Command{
 		Use:   "check --pd ADDR",
-		Short: "Find out whether pullers would work on a store",
-		Long: `Find out whether pullers would work on a store. It needs no puller.
+		Short: "Find out whether pullers would work on a TiKV cluster",
+		Long: `Find out whether pullers would work on a TiKV cluster. It needs no puller.
 
-It checks TLS, versions, the GC safepoint, and each storage node's reach, pings
+It checks TLS, versions, the GC safepoint, and each TiKV node's reach, pings
 and resolved timestamps. With --table, --prefix or --range it then follows up to
-512 shards, proves that a snapshot plus the feed equals a later snapshot, and
+512 Regions, proves that a snapshot plus the feed equals a later snapshot, and
 says how many pullers the load needs.
 
 It writes only a GC hold, and removes that. The report has no row, key or table
@@ -68,12 +68,12 @@ name. The exit status is 1 if a check fails.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringSliceVar(&o.config.Store.PD, "pd", nil, "the placement servers' `addresses`, separated by commas")
+	flags.StringSliceVar(&o.config.Store.PD, "pd", nil, "PD's `addresses`, separated by commas")
 	tableFlag(flags, "table", "follow", &o.tables)
 	o.keys = keyFlags(flags, "", "follow")
 	flags.DurationVar(&o.config.Duration, "for", time.Minute, "how long to follow them")
 	flags.Var((*byteSize)(&o.config.CompareBytes), "compare", "about how much of their rows to compare, which are read twice")
-	flags.DurationVar(&o.config.Patience, "timeout", time.Minute, "how long to wait for a store that makes no progress")
+	flags.DurationVar(&o.config.Patience, "timeout", time.Minute, "how long to wait while TiKV makes no progress")
 	flags.Var((*linkSpeed)(&o.config.Store.LinkSpeed), "link-speed", "what each puller's network link would carry each way")
 	addStoreFlags(flags, &o.config.Store)
 	flags.BoolVar(&o.json, "json", false, "print JSON")

@@ -24,10 +24,10 @@ func newClusterStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status",
 		Aliases: []string{"info"},
-		Short:   "Show the pullers, the task queues and the storage nodes",
+		Short:   "Show the pullers, the task queues and the TiKV nodes",
 		Args:    takes(0),
 	}
-	allNodes := cmd.Flags().Bool("nodes", false, "list every storage node, not only those out of reach")
+	allNodes := cmd.Flags().Bool("nodes", false, "list every TiKV node, not only those out of reach")
 	resources := cmd.Flags().Bool("resources", false, "list each puller's links, CPU and memory, with their limits")
 	return remote(cmd, func(in *invocation, _ []string) error {
 		cluster, err := call(in, in.api.GetClusterStatus, &fairfeedv1.GetClusterStatusRequest{})
@@ -55,7 +55,7 @@ func newClusterSetCommand() *cobra.Command {
 		Example: "  fairfeed cluster set --scan-cap 4",
 		Args:    takes(0),
 	}
-	scanCap := cmd.Flags().Uint32("scan-cap", 0, "allow `N` scans at once on each storage node; 0 returns to the pullers' own --scan-cap")
+	scanCap := cmd.Flags().Uint32("scan-cap", 0, "allow `N` scans at once on each TiKV node; 0 returns to the pullers' own --scan-cap")
 	return remote(cmd, func(in *invocation, _ []string) error {
 		if !cmd.Flags().Changed("scan-cap") {
 			return usagef("nothing to change: give --scan-cap")

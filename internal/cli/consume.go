@@ -63,8 +63,8 @@ func newConsumeCommand() *cobra.Command {
 		Use:   "consume NAME",
 		Short: "Print a subscription's changes",
 		Long: `Print a subscription's changes from its acknowledged position, one to a line:
-time, timestamp, operation, key and value, separated by tabs. For TiDB's
-tables the last two are the table and its row.
+time, timestamp, operation, table and row, separated by tabs. For raw keys
+the last two are the key and its value.
 
 Without --ack this only peeks, and disturbs no other consumer.`,
 		Example: `  fairfeed consume orders -n 10
@@ -162,7 +162,7 @@ func (c *consumer) subscribe(in *invocation, name string) (err error) {
 			c.cmd.PrintErrln("Waiting for a part to become free.")
 			return
 		}
-		c.cmd.PrintErrln("Waiting for a puller to open the stream. That needs etcd, the placement server, the whole list of keys, and after a change of rules the DDLs since its position.")
+		c.cmd.PrintErrln("Waiting for a puller to open the stream. That needs etcd, PD, the whole list of keys, and after a change of rules the DDLs since its position.")
 	})
 	defer slow.Stop()
 	if c.stream, err = in.api.Subscribe(c.cmd.Context(), name, c.options); err == nil && c.options.AnyPart {

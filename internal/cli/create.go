@@ -15,23 +15,22 @@ func newCreateCommand() *cobra.Command {
 		Use:     "create [NAME]",
 		Aliases: []string{"add"},
 		Short:   "Create a subscription",
-		Long: `Create a subscription to TiDB's tables, or to the union of some key ranges and prefixes.
+		Long: `Create a subscription to TiDB's tables, or to raw keys.
 
 By default it delivers the present rows, then every later change. Repeating an
-identical create succeeds. A key is text, in which \xNN is any byte, or hex:DIGITS.`,
-		Example: `  fairfeed subscription create orders --prefix order/
-  fairfeed subscription create billing --table 'shop.order*' --table '!shop.orders_tmp*'
-  fairfeed subscription create events --prefix order/ --sink kafka://kafka1:9092/orders
-  fairfeed subscription create lake --range .. --snapshot=rolling
-  fairfeed subscription create recent --range a..m --range hex:7480..hex:7481 --start 10m
-  fairfeed subscription create --file orders.yaml --wait`,
+identical create succeeds. A raw key is text, in which \xNN is any byte, or hex:DIGITS.`,
+		Example: `  fairfeed subscription create billing --table 'shop.order*' --table '!shop.orders_tmp*'
+  fairfeed subscription create reports --table 'shop.*' --sink 'postgres://feed@db1/reports?password=secret:db' --wait
+  fairfeed subscription create fraud --table shop.orders --where 'total > 1000' --start 10m
+  fairfeed subscription create carts --prefix cart/
+  fairfeed subscription create --file orders.yaml`,
 		Args:              takes(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	draft := newDraft(cmd.Flags())
 	files := cmd.Flags().StringArray("file", nil, "YAML `FILE` of settings, or - for standard input; NAME and flags override it")
 	claim := cmd.Flags().Bool("claim", false, "take the name, and the keys at the sink's destination, from another cluster of this store")
-	wait := cmd.Flags().Bool("wait", false, "show progress until a consumer has read the snapshot")
+	wait := cmd.Flags().Bool("wait", false, "show progress until the sink or a consumer has taken the snapshot")
 	return remote(cmd, func(in *invocation, args []string) error {
 		if len(*files) > 1 || len(*files) == 1 && slices.ContainsFunc(args, namesYAML) {
 			return usagef("a create takes one file, for one subscription; run it once for each")

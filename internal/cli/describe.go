@@ -36,7 +36,7 @@ func newDescribeCommand() *cobra.Command {
 		if *asYAML && in.json {
 			return usagef("give either --yaml or --json")
 		}
-		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0]})
+		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], WithTables: true})
 		if err != nil {
 			return err
 		}
@@ -62,10 +62,10 @@ func newDescribeCommand() *cobra.Command {
 }
 
 func newShardsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "shards NAME", Short: "Show the shards that hold the watermark back"}
-	slowest := cmd.Flags().Uint32("slowest", 10, "list `N` shards")
+	cmd := &cobra.Command{Use: "shards NAME", Short: "Show the Regions that hold the watermark back"}
+	slowest := cmd.Flags().Uint32("slowest", 10, "list `N` Regions")
 	return remote(cmd, func(in *invocation, args []string) error {
-		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], Slowest: *slowest})
+		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], Slowest: *slowest, WithTables: true})
 		if err != nil {
 			return err
 		}
@@ -242,7 +242,7 @@ func (p page) shards(sub *fairfeedv1.Subscription) {
 	p.row("SHARD", "LAG", "NODE", "PULLER", "KEYS", "WAITING FOR")
 	for _, shard := range sub.GetSlowestShards() {
 		p.row(shard.GetShardId(), notation.Lag(sub.GetNowTs(), shard.GetResolvedTs()), fmt.Sprint(shard.GetNodeId(), " ", shard.GetNodeAddress()),
-			shard.GetPuller(), notation.Range(shard.GetRange()), cmp.Or(shard.GetWaitingFor(), "-"))
+			shard.GetPuller(), cmp.Or(shard.GetTables(), notation.Range(shard.GetRange())), cmp.Or(shard.GetWaitingFor(), "-"))
 	}
 }
 

@@ -62,7 +62,7 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 	case codes.Unauthenticated, codes.PermissionDenied:
 		return "a token that allows this, with --token-file or FAIRFEED_TOKEN"
 	case codes.Unimplemented:
-		return "the address of a puller in --server, which is not that of the placement server or of a process with --sinks=only; or else upgrade the pullers"
+		return "the address of a puller in --server, which is not that of PD or of a process with --sinks=only; or else upgrade the pullers"
 	case codes.NotFound:
 		return "fairfeed subscription list"
 	case codes.AlreadyExists:
@@ -79,10 +79,10 @@ func adviceFor(cmd *cobra.Command, code codes.Code) string {
 		}
 		return "a later time, since the store keeps only so much history"
 	case codes.Aborted:
-		if cmd.Name() == "apply" {
-			return "the same command again"
+		if cmd.Name() == "consume" {
+			return "the same command with --take-over, if no other consumer should be reading"
 		}
-		return "the same command with --take-over, if no other consumer should be reading"
+		return "the same command again"
 	case codes.ResourceExhausted:
 		return "a smaller request, or `fairfeed cluster status` to see the load"
 	case codes.InvalidArgument:

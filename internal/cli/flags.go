@@ -18,7 +18,7 @@ import (
 const (
 	timeHelp     = "now, a duration ago (10m, 1d), a time with its zone or a raw timestamp"
 	snapshotHelp = "yes (or exact) for those as of the start, first; rolling for recent ones, beside the changes; or no"
-	priorityHelp = "`LEVEL` by which snapshots are read, and shards get a second copy and recover: high, normal or low"
+	priorityHelp = "`LEVEL` by which snapshots are read, and Regions get a second copy and recover: high, normal or low"
 )
 
 // keyFlags adds the flags STEMprefix and STEMrange, and returns the keys that they gather.

@@ -16,7 +16,7 @@ import (
 
 // permissionFlags adds those that say what a stream may do with no further command.
 func permissionFlags(flags *pflag.FlagSet, newTables *[]string, swaps *fairfeedv1.SubscriptionSpec_Swaps, renames *fairfeedv1.SubscriptionSpec_Renames) {
-	tableFlag(flags, "new-tables", "although the rules withhold something, admit unnamed", newTables)
+	tableFlag(flags, "new-tables", "where the rules withhold something, admit as they are created", newTables)
 	choiceFlag(flags, "swaps", "allow or stop", "at a table that is swapped in for one that is sent", swaps, fairfeedv1.SubscriptionSpec_Swaps_value)
 	choiceFlag(flags, "renames", "stop or drop", "at a table that is renamed out of the rules", renames, fairfeedv1.SubscriptionSpec_Renames_value)
 }

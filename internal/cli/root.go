@@ -41,13 +41,13 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 }
 
 func newRootCommand() *cobra.Command {
-	root := newGroup("fairfeed", "Shared, fair change feeds for TiKV",
+	root := newGroup("fairfeed", "Shared, fair change feeds for TiDB and TiKV",
 		newCheckCommand(), newServeCommand(), newGatewayCommand(),
 		newSubscriptionCommand(), newApplyCommand(), newFromTiCDCCommand(), newConsumeCommand(), newClusterCommand(), newVersionCommand())
 	root.Long = root.Short + ".\n\nEvery flag can also be set in the environment: FAIRFEED_SERVER for --server."
 	root.Example = `  fairfeed check --pd 127.0.0.1:2379
   fairfeed serve --pd 127.0.0.1:2379
-  fairfeed subscription create orders --prefix order/
+  fairfeed subscription create orders --table shop.orders
   fairfeed consume orders`
 	root.Version = version.String()
 	root.SilenceErrors, root.SilenceUsage = true, true

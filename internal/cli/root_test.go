@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"google.golang.org/grpc/codes"
 )
 
 func TestUsageErrorsSayWhatToTry(t *testing.T) {
@@ -90,6 +91,18 @@ func TestEnvironmentFillsOnlyTheFlagsLeftOut(t *testing.T) {
 	}
 	if got, err := parse("--scan-cap=4"); got != 4 || err == nil || !strings.Contains(err.Error(), "FAIRFEED_PARTS") {
 		t.Errorf("got %d, %v; want the flag's 4 and an error that names FAIRFEED_PARTS", got, err)
+	}
+}
+
+func TestAdviceNamesOnlyFlagsThatTheCommandHas(t *testing.T) {
+	for _, path := range []string{"consume", "apply", "subscription change", "subscription seek", "subscription verify"} {
+		cmd, _, err := newRootCommand().Find(strings.Fields(path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if advice := adviceFor(cmd, codes.Aborted); strings.Contains(advice, "--take-over") != (cmd.Flag("take-over") != nil) {
+			t.Errorf("%s advises: %s", path, advice)
+		}
 	}
 }
 

@@ -53,18 +53,18 @@ Ctrl-C the puller hands its work to the others, and exits when they have it.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringSliceVar(&o.puller.PD, "pd", nil, "the placement servers' `addresses`, separated by commas")
+	flags.StringSliceVar(&o.puller.PD, "pd", nil, "PD's `addresses`, separated by commas")
 	flags.StringSliceVar(&o.puller.Etcd, "etcd", nil, "`addresses` of the etcd that keeps subscriptions (default: the one inside --pd)")
 	o.port.addFlags(flags, "puller", "127.0.0.1:7480")
 	flags.StringVar(&o.port.server.Advertise, "advertise-addr", "", "`address` at which pullers and consumers reach this one (default: from --listen)")
-	flags.StringVar(&o.puller.Zone, "zone", "", "`name` of this machine's zone, as in the store's labels; bytes stay in it where they can, and other zones take over from it")
+	flags.StringVar(&o.puller.Zone, "zone", "", "`name` of this machine's zone, as in TiKV's labels; bytes stay in it where they can, and other zones take over from it")
 	flags.StringVar(&o.puller.DataDir, "data-dir", "", "`directory` for the change log, which is only a cache, and the notes that show a restore of PD (default: in the user's cache directory)")
-	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per storage node, for the whole cluster")
-	flags.StringVar(&o.puller.ResourceGroup, "resource-group", "", "`name` of the store's resource group whose priority snapshot reads get")
+	flags.IntVar(&o.puller.ScanCap, "scan-cap", 6, "concurrent scans per TiKV node, for the whole cluster")
+	flags.StringVar(&o.puller.ResourceGroup, "resource-group", "", "`name` of the resource group whose priority snapshot reads get")
 	flags.Var((*byteSize)(&o.puller.MemoryLimit), "memory-limit", "memory to stay within")
 	flags.Var((*byteSize)(&o.puller.DiskLimit), "disk-limit", "disk space to stay within")
 	flags.Var((*linkSpeed)(&o.puller.LinkSpeed), "link-speed", "what this machine's network link carries each way, such as 10Gbit, so that the cluster's size can be checked")
-	flags.DurationVar(&o.puller.ConnectTimeout, "connect-timeout", time.Minute, "how long to wait at start for a store that does not answer")
+	flags.DurationVar(&o.puller.ConnectTimeout, "connect-timeout", time.Minute, "how long to wait at start for a PD that does not answer")
 	flags.BoolFunc("hot-standby", "keep a second copy of the keys that this puller would take over: auto, wherever there is room; yes, always; or no (default auto)", o.parseStandby)
 	flags.DurationVar(&o.puller.HoldTTL, "hold-ttl", 24*time.Hour, "how long history is held for a subscription that does not acknowledge")
 	o.sinks.addFlags(flags, &o.puller.Sinks)
@@ -98,8 +98,8 @@ func checkZone(zone string) error {
 
 // addStoreFlags adds those that say how to treat the store at --pd.
 func addStoreFlags(flags *pflag.FlagSet, config *puller.Config) {
-	flags.StringVar(&config.StoreTLS.CA, "store-ca", "", "`file` of authorities that verify the store and etcd; needs the next two")
-	flags.StringVar(&config.StoreTLS.Cert, "store-cert", "", "certificate `file` to present to the store and etcd")
+	flags.StringVar(&config.StoreTLS.CA, "store-ca", "", "`file` of authorities that verify PD, TiKV and etcd; needs the next two")
+	flags.StringVar(&config.StoreTLS.Cert, "store-cert", "", "certificate `file` to present to PD, TiKV and etcd")
 	flags.StringVar(&config.StoreTLS.Key, "store-key", "", "that certificate's key `file`")
 	flags.StringSliceVar(&config.AllowedReleases, "allow-tikv-release", nil,
 		"`releases` of TiKV, such as 8.5.4, to follow although their change feed can crash them")
@@ -109,7 +109,7 @@ func addStoreFlags(flags *pflag.FlagSet, config *puller.Config) {
 func validateStoreFlags(config *puller.Config) error {
 	switch files := config.StoreTLS; {
 	case len(config.PD) == 0:
-		return usagef("missing --pd, the placement server's address")
+		return usagef("missing --pd, the address of PD")
 	case (files.CA == "") != (files.Cert == "") || (files.CA == "") != (files.Key == ""):
 		// Given only an authority, the placement client would use plain text.
 		return usagef("--store-ca, --store-cert and --store-key go together")

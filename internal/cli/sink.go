@@ -51,7 +51,7 @@ func newPassCommand() *cobra.Command {
 		Use:   "pass NAME KEY",
 		Short: "Let a stopped sink go on without a row that its destination refuses",
 		Long: "Lets the sink leave out those of the key's changes so far that its destination refuses, and starts it again.\n" +
-			"The destination keeps the key's earlier value until the key is next written. `describe` lists the keys that were passed.",
+			"Until the key is next written, a database lacks its row, and any other destination keeps its earlier value.\n`describe` lists the keys that were passed.",
 		Example: "  fairfeed subscription pass orders order/17",
 		Args:    takes(0, "the subscription's NAME", "the KEY to pass"),
 	}, func(in *invocation, args []string) error {

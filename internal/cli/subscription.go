@@ -43,7 +43,7 @@ func newResumeCommand() *cobra.Command {
 func newUpdateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "update NAME",
-		Short:   "Change the sink, the priority, the kind of copy, or the rate limit of the initial scan",
+		Short:   "Change the sink, its routes, the priority or the rate of scans",
 		Example: "  fairfeed subscription update orders --scan-rate 50000\n  fairfeed subscription update orders --sink kafka://kafka2:9092/orders",
 	}
 	rate := cmd.Flags().Uint64("scan-rate", 0, scanRateHelp)

@@ -20,8 +20,8 @@ import (
 func newVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify NAME",
-		Short: "Compare a sink's tables or files with the store",
-		Long: "Compare a sink's tables or files with the store.\n\n" +
+		Short: "Compare a sink's copy with TiKV",
+		Long: "Compare a sink's copy with TiKV.\n\n" +
 			"Both are read as of the copy's watermark, while changes go on. The exit status is 1 if any row differs, or the subscription is incomplete.",
 		Example: "  fairfeed subscription verify shop\n  fairfeed subscription verify shop --repair",
 	}

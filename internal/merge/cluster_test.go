@@ -274,7 +274,7 @@ func (l *fakeLeg) send(message *pullerv1.ReadResponse) {
 		l.err = errUnavailable
 	}
 	message.Established = l.live && len(l.owed) == 0
-	message.LayoutVersion = l.view.layoutVersion
+	message.LayoutVersion, message.LostNodes = l.view.layoutVersion, uint32(min(l.view.state.heldBy, 1))
 	if l.err == nil {
 		l.progress = l.progress.After(message)
 		l.locked(func() { l.sentBytes += len(message.Changes) })

@@ -19,7 +19,8 @@ type Guide interface {
 	News() <-chan struct{}
 	// HoldsUp returns nil if a piece that has come as far as ts may go on, and otherwise
 	// a channel that is closed when it should ask again. It is called on that piece's goroutine.
-	HoldsUp(ts uint64) <-chan struct{}
+	// hasRoom says that the guide could still keep what the piece brings.
+	HoldsUp(ts uint64) (over <-chan struct{}, hasRoom bool)
 }
 
 // Course is how a stream goes on.

@@ -3,6 +3,8 @@ package merge
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/budget"
@@ -11,6 +13,9 @@ import (
 // A piece that its guide holds up is waiting for the other pieces. Its leg may have what those need, such as a message's
 // memory or the stream's turn to send pages, here or at its puller. So it gives the leg up, and waits with nothing
 // but a claim on its puller's log. That wait can be as long as a snapshot.
+//
+// A piece has nothing to wait for once its slice's pullers lack that log. Its changes must then come from a puller that is
+// leaving, or from the store, which takes long. So it reads them at once, beside the snapshot, as far as the stream has room.
 
 // heldPatience outlasts the usual wait for the store's next resolved timestamp, which is not worth a new leg.
 const heldPatience = maxUsualGap + 2*memoryPoll
@@ -24,33 +29,67 @@ func (p *piece) heldUp() <-chan struct{} {
 	if p.merger.Guide == nil {
 		return nil
 	}
-	return p.merger.Guide.HoldsUp(p.progress.TS)
+	over, hasRoom := p.merger.Guide.HoldsUp(p.progress.TS)
+	if over == nil {
+		p.readsOnTo = 0
+	} else if hasRoom && p.progress.TS < p.readsOnTo {
+		return nil
+	}
+	return over
 }
 
 // awaitGuide is for a piece that has no leg. It reports false once ctx has ended.
 func (p *piece) awaitGuide(ctx context.Context) bool {
-	claims := time.Tick(claimInterval)
-	for over := p.heldUp(); over != nil && ctx.Err() == nil; over = p.heldUp() {
-		select {
-		case <-over:
-		case <-claims:
-			p.claimLog(ctx)
-		case <-ctx.Done():
+	for ctx.Err() == nil && p.heldUp() != nil {
+		p.claimLog(ctx)
+		if over := p.heldUp(); over != nil {
+			select {
+			case <-over:
+			case <-time.After(claimInterval):
+			case <-ctx.Done():
+			}
 		}
 	}
 	return ctx.Err() == nil
 }
 
-// claimLog has one puller keep the changes that the piece has yet to read, which would otherwise be the first to go from a full disk.
+// claimLog has one puller keep the changes that the piece has yet to read, and the slice's other keep them as a spare.
+// If neither has them, the piece reads on to where their logs have its changes, or for good if that has failed it once.
 func (p *piece) claimLog(ctx context.Context) {
-	if p.members == nil && p.place().away {
-		p.puller = p.choose(ctx, p.place)
+	listed := *p.pullers.Load()
+	if i := slices.Index(listed, p.puller); i > 0 {
+		listed = slices.Concat(listed[i:], listed[:i])
 	}
+	claimed, resolved := false, uint64(0)
+	for _, puller := range listed {
+		switch answer := p.askToKeep(ctx, puller, !claimed); {
+		case answer.ready() && !claimed:
+			p.puller, claimed = puller, true
+		case answer.repairs():
+			resolved = max(resolved, answer.ResolvedTs)
+		}
+	}
+	if claimed {
+		return
+	}
+	if !slices.Contains(listed, p.puller) {
+		p.askToKeep(ctx, p.puller, true)
+	}
+	if p.readsOnTo == 0 {
+		p.readsOnTo = resolved
+	} else if resolved > 0 {
+		p.readsOnTo = math.MaxUint64
+	}
+}
+
+func (p *piece) askToKeep(ctx context.Context, puller string, firmly bool) answer {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	leg := p.leg(p.puller, p.place())
-	leg.Held = true
-	_, _ = p.merger.Cluster.Probe(ctx, p.puller, leg) // At worst those changes come from the store.
+	leg := p.leg(puller, p.place())
+	leg.Held = firmly
+	response, _ := p.merger.Cluster.Probe(ctx, puller, leg) // At worst those changes come from the store.
+	p.merger.layouts.heardOf(response.GetLayoutVersion())
+	return answer{ProbeResponse: response}
 }
 
 // awaitGuideBriefly is for a piece with a message in hand. It reports false if the piece must drop that, and end its leg.

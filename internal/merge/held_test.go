@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -24,6 +25,7 @@ const ddlTS, lastTS = 3, 8
 type ddlGuide struct {
 	passed chan struct{}
 	limit  uint64
+	full   bool
 }
 
 func (g *ddlGuide) Next(at position.Position, _ bool) (Course, error) {
@@ -40,15 +42,15 @@ func (g *ddlGuide) Next(at position.Position, _ bool) (Course, error) {
 
 func (*ddlGuide) News() <-chan struct{} { return nil }
 
-func (g *ddlGuide) HoldsUp(ts uint64) <-chan struct{} {
+func (g *ddlGuide) HoldsUp(ts uint64) (<-chan struct{}, bool) {
 	select {
 	case <-g.passed:
 	default:
 		if ts > ddlTS {
-			return g.passed
+			return g.passed, !g.full
 		}
 	}
-	return nil
+	return nil, true
 }
 
 // turnTakingLegs send a change at each timestamp, and only one of them at a time can have a message on its way.
@@ -123,10 +125,10 @@ func TestAPieceThatWaitsForTheOthersKeepsNothingFromThem(t *testing.T) {
 	}
 }
 
-// claimedLogs counts each puller's probes by held pieces. Only "a" has the history, unless shared is set.
+// claimedLogs counts each puller's probes by held pieces. The pullers in have are those with the history.
 type claimedLogs struct {
 	*turnTakingLegs
-	shared bool
+	have   *string
 	claims map[string]int
 }
 
@@ -140,32 +142,58 @@ func (c claimedLogs) Read(ctx context.Context, puller string, request *pullerv1.
 }
 
 func (c claimedLogs) Probe(_ context.Context, puller string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error) {
-	var version uint64
+	answer := &pullerv1.ProbeResponse{Abreast: true, ResolvedTs: lastTS}
 	c.locked(func() {
-		if version = c.layout.Version; leg.Held {
+		if answer.LayoutVersion, answer.Covers = c.layout.Version, strings.Contains(*c.have, puller); leg.Held && answer.Covers {
 			c.claims[puller]++
 		}
 	})
-	return &pullerv1.ProbeResponse{Abreast: true, Covers: puller == "a" || c.shared, ResolvedTs: lastTS, LayoutVersion: version}, nil
+	return answer, nil
 }
 
-func TestAHeldPieceClaimsTheOneLogThatItWillRead(t *testing.T) {
-	for shared, last := range map[bool]string{false: "a", true: "b"} {
-		synctest.Test(t, func(t *testing.T) {
-			legs := claimedLogs{&turnTakingLegs{fakeCluster: newFakeCluster(1), turn: make(chan struct{}, 2)}, shared, map[string]int{}}
-			legs.cut([]int{4}, []string{"c", "d"}, []string{"a", "d"})
-			plan := &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: legs.ranges.Proto(), Layout: legs.layout}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			time.AfterFunc(10*time.Second, func() { legs.cut([]int{4}, []string{"c", "d"}, []string{"b"}) })
-			time.AfterFunc(30*time.Second, func() { legs.locked(func() { clear(legs.claims) }) })
-			_ = Run(ctx, Config{
-				Plan: plan, Cluster: legs, Memory: budget.New(plenty), Guide: &ddlGuide{passed: make(chan struct{})},
-				Changes: func([]byte) error { return nil }, Event: func(*fairfeedv1.SubscribeResponse) error { return nil },
+// The held piece's slice begins at "a" and "d". After 10 s its pullers change, or their logs do.
+func TestAHeldPieceClaimsTheOneLogThatItWillReadOrElseReadsOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		pullers      []string
+		have, claims string
+		full         bool
+	}{
+		"the new owner has the log":            {pullers: []string{"b"}, have: "ab", claims: "b"},
+		"only the heir still has it":           {pullers: []string{"a", "d"}, have: "d", claims: "d"},
+		"only the former owner has it":         {pullers: []string{"b"}, have: "a"},
+		"none has it":                          {pullers: []string{"a", "d"}},
+		"the stream has no room for that read": {pullers: []string{"b"}, have: "a", claims: "a", full: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				legs := claimedLogs{&turnTakingLegs{fakeCluster: newFakeCluster(1), turn: make(chan struct{}, 2)}, new("ad"), map[string]int{}}
+				legs.cut([]int{4}, []string{"c", "d"}, []string{"a", "d"})
+				plan := &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: legs.ranges.Proto(), Layout: legs.layout}
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				time.AfterFunc(10*time.Second, func() {
+					legs.cut([]int{4}, []string{"c", "d"}, c.pullers)
+					legs.locked(func() { *legs.have = c.have })
+				})
+				time.AfterFunc(30*time.Second, func() { legs.locked(func() { clear(legs.claims) }) })
+				began, readOn := time.Now(), time.Duration(0)
+				_ = Run(ctx, Config{
+					Plan: plan, Cluster: legs, Memory: budget.New(plenty), Guide: &ddlGuide{passed: make(chan struct{}), full: c.full},
+					Changes: func(encoded []byte) error {
+						if _, ts, _ := change.Version(encoded); ts == lastTS {
+							readOn = time.Since(began)
+						}
+						return nil
+					},
+					Event: func(*fairfeedv1.SubscribeResponse) error { return nil },
+				})
+				if c.claims != "" && (len(legs.claims) != 1 || legs.claims[c.claims] < 9 || readOn > 0) {
+					t.Errorf("in its last half minute it should have waited for the log of %s; it claimed %v, and read on after %v", c.claims, legs.claims, readOn)
+				}
+				if c.claims == "" && (readOn < 10*time.Second || readOn > 10*time.Second+3*claimInterval) {
+					t.Errorf("it read on after %v", readOn)
+				}
 			})
-			if len(legs.claims) != 1 || legs.claims[last] < 9 {
-				t.Errorf("in its last half minute it should have claimed the log of %s, and claimed %v", last, legs.claims)
-			}
 		})
 	}
 }

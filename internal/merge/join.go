@@ -118,7 +118,7 @@ func (m *merger) join(parents []*piece) {
 		}
 	}
 	joined := m.newPiece(ranges, progress{})
-	joined.members, joined.puller = members, parents[0].puller
+	joined.members, joined.puller, joined.progress.lostNodes = members, parents[0].puller, parents[0].progress.lostNodes
 	joined.pullers.Store(parents[0].pullers.Load())
 	for _, p := range parents {
 		for _, span := range p.spans() {

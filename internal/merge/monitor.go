@@ -48,6 +48,7 @@ type place struct {
 	home               string
 	away, movedForRoom bool
 	probeRest          time.Duration
+	lostNodes          uint32
 	// stalled says that it has stopped, or has lost ground, and suspected that its puller has left a ping unanswered.
 	stalled, suspected bool
 	// behind is how much ground its leg had lost at its last advance.
@@ -69,7 +70,7 @@ func (p *piece) place() place {
 	home := p.home()
 	return place{
 		home: home, progress: p.progress.Progress, established: p.progress.established, scanning: len(p.progress.unscanned) > 0,
-		away: p.puller != home, probeRest: p.progress.probeRest, lostAfter: max(p.lostAfter, deadAfter),
+		away: p.puller != home, probeRest: p.progress.probeRest, lostNodes: p.progress.lostNodes, lostAfter: max(p.lostAfter, deadAfter),
 	}
 }
 
@@ -78,7 +79,11 @@ func (p *piece) monitor(ctx context.Context, end context.CancelCauseFunc) (healt
 	// idle holds a token between looks, so that they never overlap.
 	idle := wait.NewSignal()
 	defer idle.Raise()
-	health = newLegHealth(p.place(), p.inherited, func() {
+	at := p.place()
+	if p.members == nil {
+		at.lostNodes = 0 // That was the last leg's puller.
+	}
+	health = newLegHealth(at, p.inherited, func() {
 		<-idle
 		defer idle.Raise()
 		if ctx.Err() != nil {
@@ -116,7 +121,7 @@ type legHealth struct {
 	// blocked says that the alarm is off until the message that is being delivered has gone.
 	delivering, blocked bool
 	ended               bool
-	// warned says that its puller has come under suspicion since the last probe.
+	// warned says that there is news against the puller, which no probe has followed up yet.
 	warned                                  bool
 	opened, lastHeard, lastProgress, probed time.Time
 	// gaps is the last two times from one progress to the next.
@@ -155,10 +160,14 @@ func newLegHealth(at place, inherited *symptoms, look func()) *legHealth {
 	h.watch.OnSuspicion = func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.warned = true
-		h.alarm.Reset(h.place.probeRest - time.Since(h.probed))
+		h.warnLocked()
 	}
 	return h
+}
+
+func (h *legHealth) warnLocked() {
+	h.warned = true
+	h.alarm.Reset(h.place.probeRest - time.Since(h.probed))
 }
 
 func (h *legHealth) received() {
@@ -173,6 +182,7 @@ func (h *legHealth) delivered(progressed bool, at place) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
+	lostNode := at.lostNodes > h.place.lostNodes && at.probeRest < stallAfter // or thousands of legs would probe at once
 	took, advance := now.Sub(h.receivedAt), tso.Sub(at.progress.TS, h.place.progress.TS)
 	h.excused, h.credit = h.excused+max(took-h.credit, 0), max(h.credit-took, 0)
 	h.delivering, h.place, h.lastHeard = false, at, now
@@ -188,7 +198,10 @@ func (h *legHealth) delivered(progressed bool, at place) {
 		}
 		h.gaps, h.lastProgress, h.excusedBefore = [2]time.Duration{h.gaps[1], gap}, now, h.excused
 	}
-	if progressed && !at.watched() && !h.warned && h.behind < h.patienceLocked() {
+	switch {
+	case lostNode:
+		h.warnLocked()
+	case progressed && !at.watched() && !h.warned && h.behind < h.patienceLocked():
 		h.alarm.Reset(h.patienceLocked() - h.behind)
 	}
 }

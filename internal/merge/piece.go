@@ -61,6 +61,8 @@ type piece struct {
 	insists bool
 	// heldAtPuller says that its puller had little more to send at the last probe.
 	heldAtPuller bool
+	// readsOnTo is how far it goes though its guide holds it up.
+	readsOnTo uint64
 	// movedForRoom says that its snapshot has left a puller for one with more room.
 	movedForRoom bool
 	// lostAfter is 0 unless legs have fallen silent since it last got on briskly.

@@ -22,6 +22,8 @@ type progress struct {
 	previousTS uint64
 	// probeRest is the least time between its probes. It outlasts a leg, since on a crowded puller the next is slow to speak.
 	probeRest time.Duration
+	// lostNodes is how many storage nodes its puller last said that it had lost.
+	lostNodes uint32
 }
 
 func (p *progress) record(message *pullerv1.ReadResponse) {
@@ -40,7 +42,7 @@ func (p *progress) record(message *pullerv1.ReadResponse) {
 	p.begun = p.begun || len(message.Changes)+len(message.Pages) > 0
 	// A piece that has rows to read is on probation until its leg says otherwise.
 	p.established = message.Established || p.established && !message.Snapshot
-	p.probeRest = time.Duration(message.ProbeRestMs) * time.Millisecond
+	p.probeRest, p.lostNodes = time.Duration(message.ProbeRestMs)*time.Millisecond, message.LostNodes
 }
 
 func (p *progress) owed() keys.Set { return p.unscanned.Subtract(p.scanned.Reached(1)) }

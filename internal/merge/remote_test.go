@@ -118,10 +118,10 @@ func TestALegLeavesAFrozenPullerWithinASecond(t *testing.T) {
 	}
 }
 
-func TestALegLeavesAPullerThatHasLostANodeAtItsFirstStall(t *testing.T) {
+func TestALegLeavesAPullerAsSoonAsThatSaysItHasLostANode(t *testing.T) {
 	overGRPC(t, 0, func(t *testing.T, c *fakeCluster, _ *remotePuller) {
 		c.set("a", condition{cutOff: true, heldBy: 7})
-		if time.Sleep(stallAfter + monitorInterval); c.legsAt("b") != 1 {
+		if time.Sleep(150 * time.Millisecond); c.legsAt("b") != 1 {
 			t.Error("the leg has not moved")
 		}
 	})

@@ -9,23 +9,24 @@ const pauseBytes = 128 << 20
 type gate struct{ pause atomic.Pointer[pause] }
 
 type pause struct {
-	above uint64
-	over  chan struct{}
+	above   uint64
+	hasRoom bool
+	over    chan struct{}
 }
 
-func (g *gate) set(closed bool, above uint64) {
-	if current := g.pause.Load(); current != nil && (!closed || current.above != above) {
+func (g *gate) set(closed bool, above uint64, hasRoom bool) {
+	if current := g.pause.Load(); current != nil && (!closed || current.above != above || current.hasRoom != hasRoom) {
 		g.pause.Store(nil)
 		defer close(current.over)
 	}
 	if closed && g.pause.Load() == nil {
-		g.pause.Store(&pause{above, make(chan struct{})})
+		g.pause.Store(&pause{above, hasRoom, make(chan struct{})})
 	}
 }
 
-func (g *gate) holdsUp(ts uint64) <-chan struct{} {
+func (g *gate) holdsUp(ts uint64) (over <-chan struct{}, hasRoom bool) {
 	if p := g.pause.Load(); p != nil && ts > p.above {
-		return p.over
+		return p.over, p.hasRoom
 	}
-	return nil
+	return nil, true
 }

@@ -99,8 +99,8 @@ func (s *sequencer) merge(ctx context.Context, config merge.Config, guide merge.
 	return merge.Run(ctx, rows)
 }
 
-func (s *sequencer) News() <-chan struct{}             { return s.schemas.news }
-func (s *sequencer) HoldsUp(ts uint64) <-chan struct{} { return s.gate.holdsUp(ts) }
+func (s *sequencer) News() <-chan struct{}                     { return s.schemas.news }
+func (s *sequencer) HoldsUp(ts uint64) (<-chan struct{}, bool) { return s.gate.holdsUp(ts) }
 
 // plot begins a guide's Next. It returns the schema change that is due, if any.
 func (s *sequencer) plot(at position.Position, inExactSnapshot bool) (_ merge.Course, due *schemaChange, _ error) {
@@ -153,7 +153,7 @@ func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 		s.passTo = passTo
 		err = s.release()
 	}
-	s.gate.set(s.overflow != nil || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit)
+	s.gate.set(s.overflow != nil || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit, s.overflow == nil && s.held.HasRoom())
 	if course.Limit, course.WaitingFor = s.limit, s.waitingFor; s.overflow != nil {
 		course.WaitingFor += "; later changes will be read again, since they cannot be held: " + s.overflow.Error()
 	}

@@ -74,6 +74,20 @@ func TestADebtThatOutgrowsMemoryIsNotReadAgainForASchemaChange(t *testing.T) {
 	}
 }
 
+// A full disk would drop all that is held, and the stream would read that again.
+func TestPiecesThatCouldWaitLeaveHalfOfTheDisk(t *testing.T) {
+	disk := scratch.Open(t.TempDir(), 4<<20)
+	s := newSequencer(merge.Config{Memory: budget.New(64 << 10), Plan: new(pullerv1.Plan)}, disk)
+	defer s.held.DropAll()
+	for hasRoom := true; hasRoom; _, hasRoom = s.HoldsUp(1) {
+		s.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: 1, Value: make([]byte, 10<<10)}))
+		_, _ = s.follow(merge.Course{})
+	}
+	if s.overflow != nil || disk.Used() < disk.Limit()/2 {
+		t.Errorf("it stopped them with %d bytes on the disk, and %v", disk.Used(), s.overflow)
+	}
+}
+
 func TestAStreamSaysWhyItCannotHoldChanges(t *testing.T) {
 	s := newSequencer(merge.Config{Memory: budget.New(1), Plan: new(pullerv1.Plan)}, nil)
 	s.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: 1}))

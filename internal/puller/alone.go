@@ -42,7 +42,7 @@ func (a *Alone) Use(ctx context.Context, store *tikv.Store, now uint64, work fun
 	defer running.Wait()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	lost := func(context.Context, keys.Range, uint64, string) error {
+	lost := func(context.Context, tikv.Route, uint64) error {
 		stop(ErrShardLost)
 		return ErrShardLost
 	}

@@ -18,7 +18,7 @@ func (p *Puller) Drain(ctx context.Context) error {
 	if err := p.member.Drain(ctx); err != nil || len(p.member.View().Owned(p.config.Advertise)) > 0 {
 		return err
 	}
-	awaitNone(ctx, p.legs.Legs)
+	awaitNone(ctx, p.legs.Readers)
 	return nil
 }
 

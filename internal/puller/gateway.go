@@ -31,12 +31,13 @@ type gateway struct {
 	shedder   *shedder
 	shedCause func(_ *leg.Relay, isFarBehind bool) string
 	avoids    func(puller string) bool
+	limps     func() bool
 }
 
 func newGateway(p *Puller, service *admin.Service) *gateway {
 	return &gateway{
 		Service: service, consumers: p.consumers, narrow: p.narrowing, memory: budget.New(p.bufferShare(gatewayShare)),
-		shedder: &shedder{logger: p.config.Logger, now: p.feed.Now}, shedCause: p.shedCause, avoids: p.health.Avoids,
+		shedder: &shedder{logger: p.config.Logger, now: p.feed.Now}, shedCause: p.shedCause, avoids: p.health.Avoids, limps: p.health.Limps,
 		sorting: pipeline.Sorting{Memory: budget.New(p.bufferShare(gatewayShare) / 2), Disk: p.backfill.Disk},
 		cluster: gatewayCluster{self: p.config.Advertise, zone: p.config.Zone, local: p.legs, remote: merge.Remote{Pool: p.peers}, sockets: &p.sockets},
 	}
@@ -46,6 +47,11 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	ctx := stream.Context()
 	if err := g.checkPeer(ctx, request.Name); err != nil {
 		return err
+	}
+	if sub := g.consumers.catalog.Cached(request.Name); g.limps() && sub != nil && int(request.Part) < len(sub.Parts) {
+		if err := g.shedder.turnAway(request); err != nil {
+			return err
+		}
 	}
 	plan, err := pipeline.AwaitPlan(ctx, request, g.consumers.open, stream.Send)
 	if err != nil {
@@ -58,7 +64,9 @@ func (g *gateway) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfee
 	defer leave()
 	cluster := g.cluster
 	cluster.relay = relay
-	ctx, sent, stop := g.shedder.watch(ctx, plan.Reader, func(isFarBehind bool) string { return g.shedCause(relay, isFarBehind) })
+	ctx, sent, stop := g.shedder.watch(ctx, plan.Reader, func(isFarBehind bool) (string, bool) {
+		return g.shedCause(relay, isFarBehind), relay.WaitsForPathTo(false) != ""
+	})
 	defer stop()
 	forward := func(event *fairfeedv1.SubscribeResponse) error {
 		defer sent(event.GetCheckpoint().GetWatermark())

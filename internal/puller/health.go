@@ -46,7 +46,7 @@ func (p *Puller) measureHealth() health.Health {
 }
 
 func (p *Puller) ownHealth() (late, slow bool) {
-	return !p.health.Proven(), p.health.Slow(p.config.Advertise)
+	return !p.health.Proven(), p.health.Slow(p.config.Advertise) || p.health.Limps()
 }
 
 func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1.HeartbeatResponse, error) {

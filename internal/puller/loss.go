@@ -2,35 +2,29 @@ package puller
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
-	"github.com/fairfeed/fairfeed/internal/control/catalog"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
-// runFeed first learns which shards have been split, so that the feed takes no rebuilt one for the shard that it replaced.
+// runFeed first learns which shards are old, so that the feed takes no rebuilt one for the shard that it replaced.
 func (p *Puller) runFeed(ctx context.Context) {
 	for {
-		if _, err := p.splits.Sync(ctx, nil); err == nil || !wait.Sleep(ctx, connectRetryDelay) {
+		lastID, err := p.catalog.LastOldShard(ctx)
+		if err == nil || !wait.Sleep(ctx, connectRetryDelay) {
+			p.feed.SetOldShards(lastID)
 			break
 		}
 	}
 	p.feed.Run(ctx)
 }
 
-// recordOfSplits returns nil in a process that only runs sinks.
-func (p *Puller) recordOfSplits() catalog.Splits {
-	if p.splits == nil {
-		return nil
+// failLost fails the subscriptions of keys that the store has lost.
+func (p *Puller) failLost(ctx context.Context, route tikv.Route, noticedTS uint64) error {
+	reason := fmt.Sprintf("the store has rebuilt the keys in %s, as after an unsafe recovery, so committed changes may be lost", route.Range)
+	if route.Version == 1 {
+		return p.catalog.FailRebuilt(ctx, route.Range, route.Shard, reason)
 	}
-	return p.splits
-}
-
-// failLost fails the subscriptions of keys that the store has lost, and only then accepts their new shard.
-func (p *Puller) failLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
-	if err := p.catalog.FailLost(ctx, lost, noticedTS, reason); err != nil {
-		return err
-	}
-	_, err := p.splits.Sync(ctx, keys.Set{lost})
-	return err
+	return p.catalog.FailLost(ctx, route.Range, noticedTS, reason)
 }

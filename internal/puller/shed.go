@@ -16,6 +16,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
+	"github.com/fairfeed/fairfeed/internal/front/memory"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -33,16 +34,22 @@ type shedder struct {
 }
 
 // watch returns the context of a stream, and a function that takes its watermarks.
-func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func(isFarBehind bool) string) (_ context.Context, sent func(watermark uint64), stop func()) {
+// cause returns why the stream should go, if it should, and whether it waits for the network.
+func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func(isFarBehind bool) (_ string, stuck bool)) (
+	_ context.Context, sent func(watermark uint64), stop func(),
+) {
 	ctx, end := context.WithCancelCause(ctx)
 	var alarm *time.Timer
 	var latest atomic.Uint64
 	alarm = time.AfterFunc(math.MaxInt64, func() {
 		name := fmt.Sprint(reader.SubscriptionId, reader.Part)
-		if cause := cause(tso.Sub(s.now(), latest.Load()) > farBehind); cause != "" && s.sentAway.Handicap(name) == 0 {
+		if cause, stuck := cause(tso.Sub(s.now(), latest.Load()) > farBehind); cause != "" && s.sentAway.Handicap(name) == 0 {
 			s.sentAway.Leave(name, shedAfter)
 			s.logger.Warn("sent a consumer away, to resume at a fresher puller", "subscription", reader.Name, "part", reader.Part, "cause", cause)
-			end(status.Errorf(codes.Unavailable, "the stream is falling behind at this puller, since %s; resume it at another", cause))
+			err := status.Errorf(codes.Unavailable, "the stream is falling behind at this puller, since %s; resume it at another", cause)
+			if end(err); stuck { // The error would come behind all that has been written, which may take many seconds.
+				memory.Reset(ctx, err)
+			}
 		} else if ctx.Err() == nil {
 			alarm.Reset(shedCheck)
 		}
@@ -62,10 +69,20 @@ func (s *shedder) watch(ctx context.Context, reader *pullerv1.Reader, cause func
 	}, func() { end(nil); alarm.Stop() }
 }
 
+// turnAway refuses a consumer that is resuming, and so knows how to try another puller. One that comes back is let in.
+func (s *shedder) turnAway(request *fairfeedv1.SubscribeRequest) error {
+	name := fmt.Sprint(request.Name, "/", request.Part)
+	if request.Session == 0 || s.sentAway.Handicap(name) > 0 {
+		return nil
+	}
+	s.sentAway.Leave(name, shedAfter)
+	return status.Error(codes.Unavailable, "this puller is slower than the others; resume the stream at another")
+}
+
 // shedCause returns why a late stream would be fresher at another puller, or "".
-// One that is far behind fills any path, and waits for room at any puller. It goes only from a path that carries less than it needs.
+// A backlog fills any path, so that must carry less than the stream needs. And one that is far behind waits for room at any puller.
 func (p *Puller) shedCause(relay *leg.Relay, isFarBehind bool) string {
-	switch self, host := p.config.Advertise, relay.WaitsForPathTo(isFarBehind); {
+	switch self, host := p.config.Advertise, relay.WaitsForPathTo(true); {
 	case p.health.Slow(self):
 		return p.health.Of(self).Cause
 	case slices.ContainsFunc(p.headroom.Report().Resources, fullLink): // That is for the layout to mend.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -32,7 +33,7 @@ func TestAMergedStreamIsSentAwayOnlyIfItIsLateAndAnotherPullerWouldDoBetter(t *t
 			twoMinutes, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
 			for twoMinutes.Err() == nil {
-				ctx, sent, stop := s.watch(twoMinutes, &pullerv1.Reader{Session: 1}, func(bool) string { return c.cause })
+				ctx, sent, stop := s.watch(twoMinutes, &pullerv1.Reader{Session: 1}, func(bool) (string, bool) { return c.cause, false })
 				for reached := time.Now().Add(-time.Hour); wait.Sleep(ctx, time.Second); { // The clocks need not agree.
 					reached = reached.Add(time.Duration(c.pace * float64(time.Second)))
 					sent(tso.FromTime(reached))
@@ -52,7 +53,7 @@ func TestAStreamThatOpensLateIsGivenLongerBeforeItIsSentAwayAgain(t *testing.T) 
 	for lag, want := range map[time.Duration]time.Duration{time.Second: shedAfter, 2 * shedAfter: 3 * shedAfter, time.Hour: 5 * shedAfter} {
 		synctest.Test(t, func(t *testing.T) {
 			s, began := newShedder(), time.Now()
-			ctx, sent, stop := s.watch(t.Context(), &pullerv1.Reader{Session: 1}, func(bool) string { return "its path is slow" })
+			ctx, sent, stop := s.watch(t.Context(), &pullerv1.Reader{Session: 1}, func(bool) (string, bool) { return "its path is slow", true })
 			defer stop()
 			sent(tso.FromTime(began.Add(-lag)))
 			if <-ctx.Done(); time.Since(began) != want {
@@ -69,8 +70,8 @@ func newShedder() *shedder {
 func TestAStreamThatIsFarBehindNeedsAStrongerReasonToBeSentAway(t *testing.T) {
 	for lag, want := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, sent, stop := newShedder().watch(t.Context(), &pullerv1.Reader{Session: 1}, func(isFarBehind bool) string {
-				return map[bool]string{false: "its path is busy"}[isFarBehind]
+			ctx, sent, stop := newShedder().watch(t.Context(), &pullerv1.Reader{Session: 1}, func(isFarBehind bool) (string, bool) {
+				return map[bool]string{false: "its path is busy"}[isFarBehind], true
 			})
 			defer stop()
 			sent(tso.FromTime(time.Now().Add(-lag)))
@@ -78,5 +79,15 @@ func TestAStreamThatIsFarBehindNeedsAStrongerReasonToBeSentAway(t *testing.T) {
 				t.Errorf("with a lag of %v, its being sent away is %v", lag, sentAway)
 			}
 		})
+	}
+}
+
+func TestAConsumerThatResumesIsTurnedAwayUnlessItComesBack(t *testing.T) {
+	s, resuming := newShedder(), &fairfeedv1.SubscribeRequest{Name: "billing", Session: 1}
+	if err := s.turnAway(&fairfeedv1.SubscribeRequest{Name: "billing"}); err != nil {
+		t.Errorf("a new consumer got %v", err)
+	}
+	if first, second := s.turnAway(resuming), s.turnAway(resuming); status.Code(first) != codes.Unavailable || second != nil {
+		t.Errorf("it got %v, and then %v", first, second)
 	}
 }

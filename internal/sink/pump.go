@@ -43,6 +43,7 @@ type pump struct {
 	tables    *tables
 	reachedTS uint64
 	rules     rules
+	scope     *scope
 
 	// epoch is that of the rows being written. The writer's goroutines may read it.
 	epoch atomic.Uint64
@@ -51,6 +52,8 @@ type pump struct {
 	unflushed  int
 	// split says that a committer has been written more than checkpoint covers, and so cannot be flushed.
 	dirty, split bool
+	// withheld says that checkpoint has no watermark, and madeWhole that one has come since the last flush, after none.
+	withheld, madeWhole bool
 }
 
 // step waits for the stream's next piece and writes it. It returns errNothingCame if ctx ends first.
@@ -105,6 +108,9 @@ func (p *pump) flush() error {
 	if !p.flushable() {
 		return nil
 	}
+	if err := p.scope.readCache(); err != nil {
+		return err
+	}
 	if _, commits := p.writer.(destination.Committer); !commits && p.tables != nil && !p.tables.barrier.followed() {
 		p.checkpoint.Watermark = 0
 	}
@@ -115,7 +121,7 @@ func (p *pump) flush() error {
 		return err
 	}
 	p.flushed(p.checkpoint, p.unflushed)
-	p.unflushed, p.dirty = 0, false
+	p.unflushed, p.dirty, p.madeWhole = 0, false, false
 	return nil
 }
 
@@ -125,6 +131,9 @@ func (p *pump) enter(epoch uint64) error {
 		return nil
 	}
 	if err := p.flush(); err != nil {
+		return err
+	}
+	if err := p.scope.readEtcd(); err != nil {
 		return err
 	}
 	p.epoch.Store(epoch)
@@ -190,6 +199,9 @@ func (p *pump) change(changes []*fairfeedv1.TableChange, passes bool) error {
 }
 
 func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
+	if err := p.scope.readEtcd(); err != nil {
+		return err
+	}
 	p.empty.scanMayBegin()
 	p.dirty, p.checkpoint.Watermark = true, 0 // After the clear it would say that the rows have come again.
 	cleared, err := p.sweeper.postpone(cleared, beforeTS)
@@ -204,6 +216,9 @@ func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
 
 // reach follows each new checkpoint.
 func (p *pump) reach() error {
+	if p.checkpoint.Position != nil {
+		p.withheld, p.madeWhole = p.checkpoint.Watermark == 0, p.checkpoint.Watermark != 0 && (p.withheld || p.madeWhole)
+	}
 	if p.sweeper.reach(); p.tables == nil || p.split {
 		return p.empty.reach(p.checkpoint.Watermark)
 	}
@@ -213,10 +228,11 @@ func (p *pump) reach() error {
 
 // fill returns once the interval has passed and there is something to flush.
 // That need not be a checkpoint: rows are not kept from readers because a watermark is held up.
+// The end of a snapshot ends the interval, since readers can use no copy before its watermark.
 func (p *pump) fill(ctx context.Context, next step) (err error) {
 	interval, cancel := context.WithTimeout(ctx, p.nextInterval())
 	defer cancel()
-	for err == nil {
+	for err == nil && !p.madeWhole {
 		err = next(interval)
 	}
 	if errors.Is(err, errNothingCame) {

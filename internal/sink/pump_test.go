@@ -87,6 +87,23 @@ func TestOnlyWhatIsFlushedIsAcknowledged(t *testing.T) {
 	})
 }
 
+func TestTheEndOfASnapshotIsFlushedAtOnceAndLaterWatermarksAreNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var flushed []uint64
+		events := make(eventQueue)
+		p := &pump{writer: &diary{calls: make(chan string, 10)}, interval: time.Hour, flushed: func(checkpoint destination.Checkpoint, _ int) {
+			flushed = append(flushed, checkpoint.Watermark)
+		}}
+		go func() { _ = p.run(t.Context(), p.events(events)) }()
+		for _, watermark := range []uint64{1, 0, 0, 2, 3, 4} {
+			events <- client.Event{Kind: client.Checkpoint, Position: []byte("p"), Watermark: watermark}
+		}
+		if synctest.Wait(); !slices.Equal(flushed, []uint64{2}) {
+			t.Errorf("the watermarks %d were flushed within the interval", flushed)
+		}
+	})
+}
+
 func TestAPartWhoseOwnersEachEndWithinAnIntervalStillMakesProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval, life = time.Minute, 10 * time.Second

@@ -37,9 +37,10 @@ type clearing struct {
 	beforeTS uint64
 }
 
-func (d *delivery) newSweeper(ctx context.Context, part destination.Part) *sweeper {
+func (d *delivery) newSweeper(ctx context.Context, of *scope) *sweeper {
 	return &sweeper{postponable: func() (keys.Set, keys.Share, error) {
-		scope, err := part.CurrentScope(ctx)
+		err := of.readEtcd()
+		scope := of.get()
 		// An owner of the last release would not take up the clears that wait.
 		if err != nil || scope.NewlyWithholds || scope.WithholdsRows || d.host.Catalog.RequireFormat(ctx) != nil {
 			return nil, scope.Territory, err

@@ -14,6 +14,7 @@ import (
 type tables struct {
 	writer         destination.TableWriter
 	previousValues bool
+	scope          *scope
 	// barrier is nil unless schema changes must wait for acknowledgements.
 	barrier *barrier
 	// altered, unless nil, is told of each schema change and clear.
@@ -82,6 +83,9 @@ func (t *tables) change(schema destination.Schema, passes bool) error {
 }
 
 func (t *tables) define(schema destination.Schema) error {
+	if err := t.scope.readCache(); err != nil {
+		return err
+	}
 	schema.Decoder, schema.Lead = t.tracker.Current(), t.barrier.leads()
 	return t.writer.Define(schema)
 }

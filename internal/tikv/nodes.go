@@ -177,6 +177,10 @@ func (s *Store) dialPages(ctx context.Context, address string) (net.Conn, error)
 	conn, err := s.dialNode(ctx, address)
 	if err == nil {
 		limitRetransmission(conn)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			// The kernel would otherwise go on sending requests that were given up, long after their slots had gone to others.
+			_ = tcp.SetLinger(0)
+		}
 		conn, _, err = s.credentials.ClientHandshake(ctx, address, rawconn.Wrap(conn))
 	}
 	return conn, err

@@ -7,7 +7,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
-- [A shard that is lost before its split is recorded goes unnoticed](shard-lost-before-it-is-recorded.md)
 - [Range deletes and ingests that TiDB does not announce in time pass under watermarks](writes-that-no-feed-carries.md)
 
 ### Lag and the scan cap
@@ -18,6 +17,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
 - [Five times Larkspur lags 11 to 46 s with a puller lost](lag-at-five-times-larkspur.md)
+- [Two million shards on 16 cores lag 6 s as a scan begins](two-million-shards-lag.md)
 - [A brief lag on nearly full links](brief-lag-on-tight-links.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
@@ -54,7 +54,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
-- [A deleted document can show again while an OpenSearch sink repeats its changes](deleted-document-returns-in-a-replay.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 
 ### Statuses and alerts
@@ -62,16 +61,16 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [After a condition has moved, a seek can make a tool's leftover table wait](leftover-table-waits-after-a-seek.md)
 
 ### Security
 
-- [Replays leak a withheld column in rare histories](replays-leak-in-rare-histories.md)
-- [An online schema change stops a stream in a rare history](online-change-stops-in-a-rare-history.md)
 
 ## Fixed
 
 ### Following the store
 
+- [A shard that was lost before its split was recorded went unnoticed](shard-lost-before-it-is-recorded.md)
 - [A table's shard that was lost while no puller ran went unnoticed](restart-forgets-split-tables.md)
 - [A silent rollback held a watermark without end](silent-rollback-holds-watermark.md)
 - [A quiet node seemed lost, and its slow pages never ended](quiet-node-seems-lost.md)
@@ -580,6 +579,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [A compacted Iceberg snapshot had the columns of a later time](compacted-snapshot-has-later-columns.md)
+- [A deleted document could show again while an OpenSearch sink repeated its changes](deleted-document-returns-in-a-replay.md)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
 - [A file sink that had never run wrote to a folder with no mount](first-run-binds-an-unmounted-folder.md)
 - [A replica's parts waited for each other's locks](replicas-parts-wait-for-each-other.md)
@@ -730,6 +731,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [A condition moved to another column of its name, and sent the withheld rows](condition-moves-to-another-column.md)
+- [An epoch just before a rescan's showed an Iceberg table empty](epoch-before-the-rescan-empties-a-table.md)
+- [A replay sent a table that had waited, under a name that was admitted later](replay-sends-a-table-that-waited.md)
+- [A shadow table lost its original's inherited rules to an earlier table of its name](shadow-table-takes-an-earlier-entry.md)
+- [Replays leak a withheld column in rare histories](replays-leak-in-rare-histories.md)
+- [An online schema change stops a stream in a rare history](online-change-stops-in-a-rare-history.md)
 - [A flashback brings back a column that a command released in silence](flashback-returns-a-released-column.md)
 - [Seven rare histories of flashbacks, replays and shadow tables sent withheld data](flashbacks-and-replays-send-withheld-data.md)
 - [A partition that was loaded through an excluded table brings that table's hold along](loaded-partition-revives-exclusion.md)
@@ -820,6 +827,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A DDL that waited for one report blocked all of a table's readers](waiting-ddl-blocks-all-readers.md)
 - [A divided commit could leave an earlier watermark beside later rows](divided-commit-shows-earlier-watermark.md)
 - [A replica's archive stopped at a key that was deleted and used again](archive-stops-at-a-reused-key.md)
+- [An archive stopped at a new key that its kept rows broke](archive-stops-at-a-new-key.md)
 - [An index that the operator added passed for the sink's own DDL](added-index-passes-for-the-ddl.md)
 - [A table that was taken over lost rows to its collation](adopted-collation-loses-rows.md)
 - [An adopted replica was moved to empty tables under a watermark](adopted-replica-moves-to-empty-tables.md)

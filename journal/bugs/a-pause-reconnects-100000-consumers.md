@@ -20,7 +20,7 @@ The last two columns have no such stop in them. One run cannot say whether their
 
 **Cost.** A leg that a crowded puller has really lost is opened again up to 9 s later.
 
-**Open.** It was not measured again at 100,000, which needs a whole machine.
+**Open.** At 100,000 it needs a whole machine. One try of `8deb2f83` on 32 cores was stopped after 270 s, before the benchmark had printed anything, so there is no new figure.
 
 **Test.** `merge.TestAPauseOfACrowdedPullerIsProbedBeforeItsLegsAreGivenUp`.
 

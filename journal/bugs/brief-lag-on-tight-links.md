@@ -6,4 +6,7 @@
 
 One later run, on four cores of a busy machine, stayed under 0.6 s from 100 s on. Its p99 was 1.1 s, with a peak of 1.8 s near 85 s. It kept its promises.
 
+Three runs of `c39f4a45`, with seeds 11 to 13 on five cores of a busy machine, had a p99 of 0.84, 0.57 and 0.50 s. In their samples, 5 s apart, no standing lag passed 0.6 s after 60 s.
+The pullers gave up their second copies as the scan began, so each run passed the end of that rest. The peak did not show, and its cause is still unknown.
+
 **Scenario.** `scenarios/cases/tight-links.yaml`. No small test can show this, since it was seen once, and its cause is unknown.

@@ -35,6 +35,16 @@ It must also count only from a checkpoint that was sent, or an outage of the sto
 
 **Why it must stay.** Take two workers whose buffers hold 2,000 rows and then a checkpoint. One is frozen, and the other handles a row a second and will acknowledge there. For half an hour they send the same bytes.
 So a rule that frees the first part in 10 s gives the second to a spare while its worker still writes old rows, which turns a stall into a wrong copy. Asking for both a closed window and no acknowledgement changes nothing.
+
+A new worker could promise a sign of life in its request, which would leave the released ones alone. We weighed three, and built none:
+
+| The worker promises | Why not |
+|---|---|
+| To acknowledge within some seconds | Acknowledgements wait for etcd and for the cluster's write budget. A slow etcd would displace every worker, and each takeover is more writes |
+| To make a new call every few seconds | Behind a load balancer it reaches another puller, so each would be passed on to all. The worker must also stop by its own clock when a call fails. That is the Go client's lease, written again in every consumer |
+| To resume whenever the server ends its stream, every few seconds | Each time repeats rows and sends the tables again, and a spare may take the part in the gap |
+
+None would free the part of any worker that exists, and each is more work for its author than using gRPC.
 The [Python client](../../docs/python.md) and any gRPC worker are replaced in time.
 
 **Tests.** `TestASpareSucceedsAFrozenHTTPWorker` is expected to fail. The two beside it cover the table.

@@ -16,4 +16,4 @@ An export must work without the store. So if PD has not answered in a second, al
 
 **Cost.** An export of subscriptions to tables takes up to a second more for each page. Their import asks PD for the shards of every table, 2,048 to a call.
 
-**Tests.** `catalog.TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport` and `tables.TestAnImportFailsForTheLostShardOfATableThatCameAfterTheExport`.
+**Tests.** `catalog.TestARebuiltShardFailsTheSubscriptionsThatMayHaveHadItsRows` and `tables.TestAnImportFailsForTheLostShardOfATableThatCameAfterTheExport`.

@@ -72,3 +72,4 @@ Now a large message also waits for a collection before it is encoded, and a clos
 **Tests** `memory.TestALargeMessageIsEncodedOnlyAfterASweepThatItNeeds`, `TestLargeClaimsGoOneAtATimeInACrowdedHeap` and `TestAClosedConnectionKeepsItsBudgetWhileJSONIsMadeForIt`.
 
 **Sinks too** Three parts that write rows of 1 MB as Parquet took a process of 128 MiB [to 145](sink-parts-pass-their-memory.md). Each stage of each part lets one such row in.
+With rows of 6 MB they peak at 269 to 320, and `TestThreePartsOfLargeRowsFitInASmallSinkProcess` is expected to fail. Three PostgreSQL parts were once seen at 134, which was not looked into.

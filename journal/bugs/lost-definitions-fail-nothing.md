@@ -8,4 +8,4 @@
 
 **Fix.** A subscription to tables also fails if the keys of the definitions are lost. Its export says whether their shard had been split.
 
-**Tests.** `catalog.TestALossOfTheDefinitionsFailsASubscriptionToTables`, and a case of `TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport`.
+**Tests.** `catalog.TestALossOfTheDefinitionsFailsASubscriptionToTables`, and a case of `TestARebuiltShardFailsTheSubscriptionsThatMayHaveHadItsRows`.

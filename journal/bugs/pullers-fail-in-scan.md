@@ -131,5 +131,6 @@ In the run of 13.5 s, the plain stream fell behind before the scan began and had
 We narrowed the rule for that, but it may not have been the cause: in the last two runs no registration met a drain at all. So that failure is not traced.
 
 **On tables,** one run of `scenarios/pullers-fail-tables.yaml` on `215f9ba2` and a quiet host had a lag p99 of 3.3 s. But the newcomer went live only at 220 s, which is 2.09 times its floor, the run did not drain, and 687,000 feeds were opened. [Its backlog outlasts the logs](../placement.md#why-pullers-fail-tables-opened-687000-feeds). A later run opened 449,000, and was as late.
+[That is fixed](../lost-backlogs.md): two runs were live at 1.61 and 1.64 times the floor, with a lag p99 of 2.8 s.
 
 **Scenario.** `scenarios/known/pullers-fail-in-scan.yaml`. No small test can show this, since it takes heirs whose processors or disk are really full.

@@ -56,6 +56,8 @@ Counting every read against the CPU has lowered R on a busy puller, and [gatheri
 
 A hot key, as in seed 7222, is now [read only as far as it is wanted](../reading-history-once.md#a-hot-key), so the arithmetic is left for debts that are spread over many keys. The code calls a stride's length the consumer's *reach*.
 
+A shard of many such keys is now [read in several slots](../lost-backlogs.md), which raises R there. The model has one slot and no hot key, so the expected failure stands.
+
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.
 
 **Cost.** A consumer that restarted several times and then stays up has its debt read up to six times, where it was read once.

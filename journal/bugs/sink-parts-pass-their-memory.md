@@ -33,6 +33,6 @@ The pool for waiting rows is what the share has left after each part's fixed 16 
 | Keys, rows of 1 MB | 203, 187, 176, 195 | 145, 128, 145; earlier steps gave 104 to 132 |
 
 The pool alone, which was expected to close this, did not: with it the tables still peaked at 123 to 141. Files of 1 MB rows are 30% smaller.
-Those rows can still pass the limit, which is now part of [large rows](large-rows-pass-small-memory-limit.md). Three PostgreSQL parts were once seen at 134, which was not looked into.
+Those rows can still pass the limit, which is now part of [large rows](large-rows-pass-small-memory-limit.md).
 
 **Tests** `files.TestARowGroupFitsBesideAPartsOtherBuffers`, `TestALargeValueIsNotCopiedIntoBounds` and `TestSparkSkipsNoPageOfAColumnWithoutBounds`.

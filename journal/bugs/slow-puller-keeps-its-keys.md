@@ -33,4 +33,5 @@ A read of history also [stays on a thin path](../placement.md#two-seeds) if the 
 
 **Scenario.** `scenarios/slow/starved-puller.yaml`, and `scenarios/slow/lossy-puller.yaml` with its `share` raised to 0.2. No test asserts a speed.
 
-**At full size,** `slow/lossy-puller.yaml` with a fifth of the packets lost [still fails](../where-the-time-goes.md#at-the-limits-after), with seed 3512: a plain consumer's lag p99 is 6.1 s, and the newcomer is not live by 185 s.
+**At full size,** with a fifth of the packets lost and seed 3512, a plain consumer's lag p99 was 6.1 s, and the newcomer was never live. That is [traced and fixed](../placement.md#a-puller-that-limps).
+One valid run since had a p99 of 2.7 s and a longest lag of 4.0 s, and was live at 171 s, where the check asks 170. What stays open is the goal of 2.5 s, and a plain consumer's peak as the fault begins, which reached 5.1 s at a tenth of the size.

@@ -50,11 +50,14 @@ The alternating runs show no regression.
 
 With [placement by freshness](../placement.md#at-full-size), one run that was cut to 150 s was fresh 12 s after the election, and reached 4.6 s as the zone woke. Nothing in it was aimed at the order of recoveries.
 
+[With the store in zones](../zones.md#with-the-store-in-zones-on-32-cores), one run in which the lab shared all 32 cores was valid: fresh 14 s after the election, with 3.2 s of lag at most once the zone had woken.
+It failed `scan_cap` on the work that waited, which has had a fix since. Eight runs of eight have not been shown.
+
 **Open.** Left to try:
 
 - A shard could keep its registration until it has a slot for the next, when many are regrouped at once.
 - A push of a long value's lock leaves a gap in its shard. One run counted 190.
-- The stand-in's woken nodes could work out their backlog more cheaply. That changes the test, so it needs an independent review.
+- Substitutes could wait until the survivors have recovered their own shards.
 - New second copies could wait at a node that decides when a scan ends.
 
 No test asserts a speed. This shows it:

@@ -8,4 +8,4 @@
 
 **Fix.** Each puller offers all the keys that it follows past version 1, at every exchange. That also mends the record after etcd is restored.
 
-**Test.** `splits.TestKeysThatAreSubscribedAgainAreRememberedIfTheyWereFollowedThroughout`.
+That record and its test have since been [replaced](shard-lost-before-it-is-recorded.md).

@@ -45,4 +45,7 @@ On `215f9ba2` and a quiet host, one run started in 20.7 s. Its lag p99 was 5.6 s
 **Open.** [A start no longer turns its backlog into reads of the store](../starts.md). On `294b1cc7` and a quiet host, one run started in 21.8 s and kept its promises, with a lag p99 of 3.9 s. All of that lag came from second copies that were taken up, and did not fit.
 On a host that slowed each core by a third, a slightly earlier build took 158 s to start, and then lagged 16 s. Live changes there left an eighth of the cores.
 
+On `8deb2f83` and a quiet host, one run with seed 6107 started in **43.9 s**, which was not traced. Its lag p99 was 2.1 s, and the newcomer took 1.57 times its floor.
+The lab's cores were full for a while, so that run is invalid, and 100.7 ms of work waited at one node, where the scan cap allows 100. So the start ends, but the bug stays open.
+
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.

@@ -15,4 +15,6 @@ It is cut at 16 KiB, which is some hundreds of ranges; later keys have only the 
 
 It costs each puller one read of etcd a second.
 
-**Test.** `feed.TestShardThatWasRebuiltWhileNobodyFollowedItIsALoss` and `splits.TestPullersShareWhatIsSplitOfTheSubscribedKeys`.
+That record has since been [replaced by the shards' ids](shard-lost-before-it-is-recorded.md).
+
+**Test.** `feed.TestShardThatWasRebuiltWhileNobodyFollowedItIsALoss`.

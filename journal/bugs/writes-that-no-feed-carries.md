@@ -3,6 +3,7 @@
 **Found by** a model's reading of the manual, which [admits it](../../docs/guarantees.md#writes-that-no-feed-carries).
 
 **How it shows.** After a program deletes a range of keys, a consumer gets no delete, clear or error, and its watermark goes on. Its copy keeps rows that the store no longer has. Ingested rows are missed likewise, unless a catch-up happens to meet them.
+An unsafe recovery is the same to a puller, if it [leaves no empty shard](shard-lost-before-it-is-recorded.md).
 Where an import's only sign is late, the copy is mended when the import ends, but watermarks have passed its rows by then.
 
 **Cause.** These writes go around TiKV's transactions. In TiKV's `components/cdc/src/delegate.rs`, `sink_data` passes on puts and deletes, and skips every other command. `cdcpb` has no event for an ingest or a range delete, and neither changes a shard's epoch.

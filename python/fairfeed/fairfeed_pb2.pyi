@@ -246,14 +246,16 @@ class DeleteSubscriptionResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class DescribeSubscriptionRequest(_message.Message):
-    __slots__ = ["name", "slowest", "without_keys"]
+    __slots__ = ["name", "slowest", "with_tables", "without_keys"]
     NAME_FIELD_NUMBER: _ClassVar[int]
     SLOWEST_FIELD_NUMBER: _ClassVar[int]
     WITHOUT_KEYS_FIELD_NUMBER: _ClassVar[int]
+    WITH_TABLES_FIELD_NUMBER: _ClassVar[int]
     name: str
     slowest: int
+    with_tables: bool
     without_keys: bool
-    def __init__(self, name: _Optional[str] = ..., slowest: _Optional[int] = ..., without_keys: bool = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., slowest: _Optional[int] = ..., without_keys: bool = ..., with_tables: bool = ...) -> None: ...
 
 class Difference(_message.Message):
     __slots__ = ["database", "key", "kind", "row", "table"]
@@ -387,7 +389,7 @@ class ExportedPart(_message.Message):
     def __init__(self, ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., checkpoint_ts: _Optional[int] = ..., unscanned: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., session: _Optional[int] = ..., snapshot_rows: _Optional[int] = ..., snapshot_bytes: _Optional[int] = ..., edition: _Optional[int] = ...) -> None: ...
 
 class ExportedSubscription(_message.Message):
-    __slots__ = ["allow_list", "base_edition", "changes_only_keys", "create_time", "created_digest", "created_priority", "created_scan_rows_per_second", "departure", "edits", "epoch", "forgotten_division", "former_keys", "generation", "had_snapshot", "has_strays", "hashed", "id", "left_topics", "lineage", "loss", "parts", "passed_keys", "paused", "position_key", "replayed_from_ts", "replayed_stamp", "restored_epoch", "rolling", "sink_identity", "sink_place", "sink_receipts", "skipped_rows", "snapshot", "snapshot_ts", "spec", "split_keys", "stamp", "start_ts", "takeovers", "unseen_rows", "update_unix_ms"]
+    __slots__ = ["allow_list", "base_edition", "changes_only_keys", "create_time", "created_digest", "created_priority", "created_scan_rows_per_second", "departure", "edits", "epoch", "forgotten_division", "former_keys", "generation", "had_snapshot", "has_strays", "hashed", "id", "last_shard_id", "left_topics", "lineage", "loss", "parts", "passed_keys", "paused", "position_key", "replayed_from_ts", "replayed_stamp", "restored_epoch", "rolling", "sink_identity", "sink_place", "sink_receipts", "skipped_rows", "snapshot", "snapshot_ts", "spec", "split_keys", "stamp", "start_ts", "takeovers", "unseen_rows", "update_unix_ms"]
     ALLOW_LIST_FIELD_NUMBER: _ClassVar[int]
     BASE_EDITION_FIELD_NUMBER: _ClassVar[int]
     CHANGES_ONLY_KEYS_FIELD_NUMBER: _ClassVar[int]
@@ -405,6 +407,7 @@ class ExportedSubscription(_message.Message):
     HASHED_FIELD_NUMBER: _ClassVar[int]
     HAS_STRAYS_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    LAST_SHARD_ID_FIELD_NUMBER: _ClassVar[int]
     LEFT_TOPICS_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     LOSS_FIELD_NUMBER: _ClassVar[int]
@@ -446,6 +449,7 @@ class ExportedSubscription(_message.Message):
     has_strays: bool
     hashed: bool
     id: int
+    last_shard_id: int
     left_topics: _containers.RepeatedCompositeFieldContainer[SinkIdentity]
     lineage: bytes
     loss: str
@@ -470,7 +474,7 @@ class ExportedSubscription(_message.Message):
     takeovers: bytes
     unseen_rows: UnseenRows
     update_unix_ms: int
-    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., id: _Optional[int] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., paused: bool = ..., parts: _Optional[_Iterable[_Union[ExportedPart, _Mapping]]] = ..., snapshot: bool = ..., rolling: bool = ..., loss: _Optional[str] = ..., hashed: bool = ..., base_edition: _Optional[int] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., created_digest: _Optional[bytes] = ..., forgotten_division: _Optional[int] = ..., sink_identity: _Optional[_Union[SinkIdentity, _Mapping]] = ..., has_strays: bool = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., left_topics: _Optional[_Iterable[_Union[SinkIdentity, _Mapping]]] = ..., epoch: _Optional[int] = ..., had_snapshot: bool = ..., snapshot_ts: _Optional[int] = ..., skipped_rows: bool = ..., former_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., changes_only_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., created_scan_rows_per_second: _Optional[int] = ..., created_priority: _Optional[_Union[SubscriptionSpec.Priority, str]] = ..., update_unix_ms: _Optional[int] = ..., restored_epoch: _Optional[int] = ..., stamp: _Optional[int] = ..., sink_place: _Optional[str] = ..., replayed_stamp: _Optional[int] = ..., replayed_from_ts: _Optional[int] = ..., takeovers: _Optional[bytes] = ..., split_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lineage: _Optional[bytes] = ..., allow_list: _Optional[bytes] = ..., position_key: _Optional[bytes] = ..., departure: _Optional[bytes] = ..., unseen_rows: _Optional[_Union[UnseenRows, str]] = ..., sink_receipts: _Optional[_Union[SinkReceipts, _Mapping]] = ...) -> None: ...
+    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., id: _Optional[int] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., paused: bool = ..., parts: _Optional[_Iterable[_Union[ExportedPart, _Mapping]]] = ..., snapshot: bool = ..., rolling: bool = ..., loss: _Optional[str] = ..., hashed: bool = ..., base_edition: _Optional[int] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., created_digest: _Optional[bytes] = ..., forgotten_division: _Optional[int] = ..., sink_identity: _Optional[_Union[SinkIdentity, _Mapping]] = ..., has_strays: bool = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., left_topics: _Optional[_Iterable[_Union[SinkIdentity, _Mapping]]] = ..., epoch: _Optional[int] = ..., had_snapshot: bool = ..., snapshot_ts: _Optional[int] = ..., skipped_rows: bool = ..., former_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., changes_only_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., created_scan_rows_per_second: _Optional[int] = ..., created_priority: _Optional[_Union[SubscriptionSpec.Priority, str]] = ..., update_unix_ms: _Optional[int] = ..., restored_epoch: _Optional[int] = ..., stamp: _Optional[int] = ..., sink_place: _Optional[str] = ..., replayed_stamp: _Optional[int] = ..., replayed_from_ts: _Optional[int] = ..., takeovers: _Optional[bytes] = ..., last_shard_id: _Optional[int] = ..., split_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lineage: _Optional[bytes] = ..., allow_list: _Optional[bytes] = ..., position_key: _Optional[bytes] = ..., departure: _Optional[bytes] = ..., unseen_rows: _Optional[_Union[UnseenRows, str]] = ..., sink_receipts: _Optional[_Union[SinkReceipts, _Mapping]] = ...) -> None: ...
 
 class FormerDivision(_message.Message):
     __slots__ = ["acknowledged", "division", "parts", "unscanned"]
@@ -951,13 +955,14 @@ class ShardCounts(_message.Message):
     def __init__(self, total: _Optional[int] = ..., live: _Optional[int] = ..., queued: _Optional[int] = ..., catching_up: _Optional[int] = ..., retrying: _Optional[int] = ...) -> None: ...
 
 class ShardStatus(_message.Message):
-    __slots__ = ["node_address", "node_id", "puller", "range", "resolved_ts", "shard_id", "waiting_for"]
+    __slots__ = ["node_address", "node_id", "puller", "range", "resolved_ts", "shard_id", "tables", "waiting_for"]
     NODE_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     PULLER_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     RESOLVED_TS_FIELD_NUMBER: _ClassVar[int]
     SHARD_ID_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
     WAITING_FOR_FIELD_NUMBER: _ClassVar[int]
     node_address: str
     node_id: int
@@ -965,8 +970,9 @@ class ShardStatus(_message.Message):
     range: KeyRange
     resolved_ts: int
     shard_id: int
+    tables: str
     waiting_for: str
-    def __init__(self, shard_id: _Optional[int] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., node_id: _Optional[int] = ..., node_address: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., waiting_for: _Optional[str] = ..., puller: _Optional[str] = ...) -> None: ...
+    def __init__(self, shard_id: _Optional[int] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., node_id: _Optional[int] = ..., node_address: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., waiting_for: _Optional[str] = ..., puller: _Optional[str] = ..., tables: _Optional[str] = ...) -> None: ...
 
 class SinkIdentity(_message.Message):
     __slots__ = ["key_schema_name", "mark", "partitions", "place", "shape", "spaced_keys"]
@@ -1111,7 +1117,7 @@ class SubscribeResponse(_message.Message):
     def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., changes: _Optional[_Union[Changes, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., snapshot_finished: _Optional[_Union[SnapshotFinished, _Mapping]] = ..., rewind: _Optional[_Union[Rewind, _Mapping]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., clear: _Optional[_Union[PartKeys, _Mapping]] = ..., reassigned: _Optional[_Union[PartKeys, _Mapping]] = ..., clear_own: _Optional[_Union[PartKeys, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., tables: _Optional[_Union[Tables, _Mapping]] = ..., schema_change: _Optional[_Union[SchemaChange, _Mapping]] = ..., transactions: _Optional[_Union[Transactions, _Mapping]] = ...) -> None: ...
 
 class Subscription(_message.Message):
-    __slots__ = ["awaits_import", "checkpoint_ts", "collector_lifetime_seconds", "create_time", "edition", "effects", "etcd_error", "generation", "hold_expire_time", "lack_count", "lacks", "list_change", "now_ts", "over_capacity", "parts", "passed_keys", "protection", "resolved_ts", "scan", "shards", "silent_pullers", "slowest_shards", "spec", "start_ts", "state", "state_reason", "table_count", "watermark_ts"]
+    __slots__ = ["awaits_import", "checkpoint_ts", "collector_lifetime_seconds", "create_time", "edition", "effects", "etcd_error", "generation", "hold_expire_time", "lack_count", "lacks", "list_change", "now_ts", "over_capacity", "parts", "passed_keys", "protection", "resolved_ts", "scan", "shards", "silent_pullers", "slowest_shards", "spec", "start_ts", "state", "state_reason", "table_count", "table_names", "watermark_ts"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     AWAITS_IMPORT_FIELD_NUMBER: _ClassVar[int]
@@ -1148,6 +1154,7 @@ class Subscription(_message.Message):
     STATE_REASON_FIELD_NUMBER: _ClassVar[int]
     STATE_UNSPECIFIED: Subscription.State
     TABLE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    TABLE_NAMES_FIELD_NUMBER: _ClassVar[int]
     WATERMARK_TS_FIELD_NUMBER: _ClassVar[int]
     awaits_import: bool
     checkpoint_ts: int
@@ -1176,8 +1183,9 @@ class Subscription(_message.Message):
     state: Subscription.State
     state_reason: str
     table_count: int
+    table_names: _containers.RepeatedScalarFieldContainer[str]
     watermark_ts: int
-    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., edition: _Optional[int] = ..., state: _Optional[_Union[Subscription.State, str]] = ..., state_reason: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., watermark_ts: _Optional[int] = ..., checkpoint_ts: _Optional[int] = ..., now_ts: _Optional[int] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., scan: _Optional[_Union[ScanStatus, _Mapping]] = ..., shards: _Optional[_Union[ShardCounts, _Mapping]] = ..., slowest_shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., hold_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., collector_lifetime_seconds: _Optional[float] = ..., over_capacity: _Optional[str] = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., awaits_import: bool = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ..., silent_pullers: _Optional[_Iterable[str]] = ..., etcd_error: _Optional[str] = ..., protection: _Optional[_Union[Protection, _Mapping]] = ..., table_count: _Optional[int] = ..., list_change: _Optional[_Union[ListChange, _Mapping]] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ...) -> None: ...
+    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., edition: _Optional[int] = ..., state: _Optional[_Union[Subscription.State, str]] = ..., state_reason: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., watermark_ts: _Optional[int] = ..., checkpoint_ts: _Optional[int] = ..., now_ts: _Optional[int] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., scan: _Optional[_Union[ScanStatus, _Mapping]] = ..., shards: _Optional[_Union[ShardCounts, _Mapping]] = ..., slowest_shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., hold_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., collector_lifetime_seconds: _Optional[float] = ..., over_capacity: _Optional[str] = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., awaits_import: bool = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ..., silent_pullers: _Optional[_Iterable[str]] = ..., etcd_error: _Optional[str] = ..., protection: _Optional[_Union[Protection, _Mapping]] = ..., table_count: _Optional[int] = ..., table_names: _Optional[_Iterable[str]] = ..., list_change: _Optional[_Union[ListChange, _Mapping]] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ...) -> None: ...
 
 class SubscriptionSpec(_message.Message):
     __slots__ = ["columns", "copy", "copy_by_name", "keys_only", "name", "new_tables", "parts", "prefixes", "previous_values", "priority", "ranges", "renames", "scan_rows_per_second", "sink", "start", "start_ts", "swaps", "tables", "where"]

@@ -67,9 +67,9 @@ func TestARestoredTableThatWasRightlyEmptyIsTrusted(t *testing.T) {
 	db := newDatabase(t)
 	open := func(number int, session uint64) destination.Committer {
 		part := partOf(number, 2, session)
-		part.Scope = func() (destination.Scope, error) {
+		part.Scope = func() destination.Scope {
 			own := keys.NewSet(keys.Prefix([]byte{'a' + byte(number)}))
-			return destination.Scope{Territory: keys.Share{Ranges: own}, Followed: keys.Set{keys.Everything}}, nil
+			return destination.Scope{Territory: keys.Share{Ranges: own}, Followed: keys.Set{keys.Everything}}
 		}
 		return db.open(asText, part)
 	}

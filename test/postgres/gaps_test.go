@@ -13,8 +13,8 @@ import (
 // lenient returns a part that goes on without refused rows, and has the keys within territory.
 func lenient(part destination.Part, territory keys.Range) destination.Part {
 	sinktest.PassRefused(&part)
-	part.Scope = func() (destination.Scope, error) {
-		return destination.Scope{Territory: keys.Share{Ranges: keys.Set{territory}}, Followed: keys.Set{keys.Everything}}, nil
+	part.Scope = func() destination.Scope {
+		return destination.Scope{Territory: keys.Share{Ranges: keys.Set{territory}}, Followed: keys.Set{keys.Everything}}
 	}
 	return part
 }

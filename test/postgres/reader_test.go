@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheManualsReadersAreRightWhileTheTableIsRewritten(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/postgres.md")
+	manual, err := os.ReadFile("../../docs/raw-keys.md")
 	sinktest.Must(t, err)
 	query := regexp.MustCompile(`(?s)SELECT \(SELECT sum.*?;`).Find(manual)
 	begin := regexp.MustCompile(`BEGIN ISOLATION.*;`).Find(manual)

@@ -21,8 +21,8 @@ func scan(w destination.Writer, rows ...string) error {
 // half returns one of two parts: 0 has the keys before m.
 func half(number int, session uint64) destination.Part {
 	part := partOf(number, 2, session)
-	part.Scope = func() (destination.Scope, error) {
-		return destination.Scope{Territory: halves[number], Followed: keys.Set{keys.Everything}}, nil
+	part.Scope = func() destination.Scope {
+		return destination.Scope{Territory: halves[number], Followed: keys.Set{keys.Everything}}
 	}
 	return part
 }
@@ -77,8 +77,8 @@ func TestAPartSweepsOnlyItsOwnKeys(t *testing.T) {
 func TestKeysThatAreNoLongerFollowedGoAtOnce(t *testing.T) {
 	db, part := newDatabase(t), sinktest.Part(2)
 	sinktest.Must(t, commit(db.open(asText, sinktest.Part(1)), 1, "a=1", "x=1"))
-	part.Scope = func() (destination.Scope, error) {
-		return destination.Scope{Territory: everyKey, Followed: halves[0].Ranges}, nil
+	part.Scope = func() destination.Scope {
+		return destination.Scope{Territory: everyKey, Followed: halves[0].Ranges}
 	}
 	w := db.open(asText, part)
 	sinktest.Must(t, w.Clear(everyKey, 0), scan(w))

@@ -49,7 +49,7 @@ func (s *server) newReplica(t *testing.T) *replica {
 	r.part.ID = s.replicas.Add(1)
 	r.database = fmt.Sprint("shop", r.part.ID)
 	r.part.Name, r.user = r.database, r.either("root", pgserver.User)
-	r.part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: r.skipped}, nil }
+	r.part.Scope = func() destination.Scope { return destination.Scope{Skipped: r.skipped} }
 	r.part.Reserve = func(_ context.Context, through uint64) (func(context.Context, uint64), error) {
 		r.part.Ceiling = through
 		return nil, nil

@@ -23,6 +23,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
+	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
 // everything is the one subscription.
@@ -66,7 +67,7 @@ func startPuller(t *testing.T, seed uint64, store *store, subscriptions *acknowl
 	if seed%4 == 3 {
 		config.MemoryBytes = 2000
 	}
-	config.Lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
+	config.Lost = func(_ context.Context, lost tikv.Route, _ uint64) error {
 		t.Errorf("%v was taken for lost", lost)
 		return nil
 	}

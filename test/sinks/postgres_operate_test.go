@@ -14,7 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/writer"
 )
 
-// TestOperatingPostgres follows docs/postgres.md, on a quiet cluster whose one puller runs the sinks.
+// TestOperatingPostgres follows docs/raw-keys.md, on a quiet cluster whose one puller runs the sinks.
 func TestOperatingPostgres(t *testing.T) {
 	t.Parallel()
 	shared := startRig(t, "testdata/sink-source.yaml", []string{"pullers.flags=[]", "pullers.memory_gib=2", "writes=[]"})

@@ -90,7 +90,7 @@ func TestSparkFindsEveryRow(t *testing.T) {
 		sinktest.Must(t, w.Write(sinktest.Changes(rows...)), w.Flush(sinkdestination.Checkpoint{}))
 	}
 
-	mend := exec.Command("bash", "-ec", regexp.MustCompile(`(?s)for file in part-.*?done`).FindString(string(must(os.ReadFile("../../docs/file-format.md")))))
+	mend := exec.Command("bash", "-ec", regexp.MustCompile(`(?s)for file in part-.*?done`).FindString(string(must(os.ReadFile("../../CHANGELOG.md")))))
 	mend.Dir = filepath.Join(d.path, "files", "mended")
 	check(os.CopyFS(mend.Dir, os.DirFS("testdata/c298870/files/parquet")))
 	readOutput(mend, func(*bufio.Reader) {})

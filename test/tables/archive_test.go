@@ -52,6 +52,21 @@ func (r *trial) playArchives() {
 	r.step("CREATE TABLE b LIKE a; INSERT b (id) VALUES (301)")
 }
 
+// The source checks a new constraint only against the rows that it still has.
+func (g replicaRig) constrainAnArchive(t *testing.T) {
+	s, r := g.start(t, "constrained", `CREATE TABLE a (id INT NOT NULL); INSERT a VALUES (1); CREATE TABLE b LIKE a; INSERT b VALUES (1);
+		CREATE TABLE c (id INT PRIMARY KEY, n INT); INSERT c VALUES (1, NULL)`)
+	r.create(g.uri(""), "--skip delete")
+	r.reach("watermark")
+	s.run(`DELETE FROM a; INSERT a VALUES (1); ALTER TABLE a ADD PRIMARY KEY (id); INSERT a VALUES (2); ALTER TABLE a ADD n INT;
+		DELETE FROM b; INSERT b VALUES (1); ALTER TABLE b ADD UNIQUE (id); INSERT b VALUES (2);
+		DELETE FROM c; ALTER TABLE c MODIFY n INT NOT NULL; INSERT c VALUES (2, 2)`)
+	r.reach("watermark")
+	if lines := r.lines(); len(lines) != 8 {
+		t.Fatalf("the archive has %q, want 8 rows", lines)
+	}
+}
+
 func (g replicaRig) keepAnArchive(t *testing.T) {
 	s, r := g.start(t, "archived", `CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT a VALUES (1, 1), (2, 2);
 		CREATE TABLE keyless (id INT); INSERT keyless VALUES (1); CREATE TABLE b LIKE a; INSERT b VALUES (5, 5)`)

@@ -121,14 +121,17 @@ func redisRows(r *trial) sinkTarget {
 	s := startRedis(r.t)
 	to := s.target(r, "set=row:{table}:{key}&parts=2&max-value-bytes=4KiB")
 	to.refuses, to.withholds, to.count = true, true, func() int { return len(s.keys("row:a:*")) }
-	to.rows = func() (lines []string) {
-		for key, value := range s.values("row:") {
-			table, _, _ := strings.Cut(key, ":")
-			lines = append(lines, lineOfJSON(table, []byte(value)))
-		}
-		return lines
-	}
+	to.rows = func() []string { return s.lines("row:") }
 	return to
+}
+
+// lines is for keys that have their table's name after a prefix.
+func (s *redisServer) lines(prefix string) (lines []string) {
+	for key, value := range s.values(prefix) {
+		table, _, _ := strings.Cut(key, ":")
+		lines = append(lines, lineOfJSON(table, []byte(value)))
+	}
+	return lines
 }
 
 // redisCache reads through a cache of the column n. So a change that is not followed by its delete shows as a stale row.
@@ -224,14 +227,9 @@ func receiver(r *trial, parts int, params string) sinkTarget {
 func folder(r *trial) sinkTarget {
 	f := tableFolder(filepath.Join(r.dir, r.database))
 	return sinkTarget{
-		uri: "file:" + r.database + "?" + quick,
-		watermark: func() (watermark uint64) {
-			for _, m := range f.markers() {
-				watermark = m.Watermark
-			}
-			return watermark
-		},
-		rows: func() []string { return f.replay(r.t).lines("") },
+		uri:       "file:" + r.database + "?" + quick,
+		watermark: f.watermark,
+		rows:      func() []string { return f.replay(r.t).lines("") },
 		backUp: func() func() {
 			saved := r.t.TempDir()
 			check(r.t, os.CopyFS(saved, os.DirFS(string(f))))

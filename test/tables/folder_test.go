@@ -43,6 +43,18 @@ func (f tableFolder) markers() (all []tableMarker) {
 	return all
 }
 
+// watermark is the lowest among the parts' newest markers.
+func (f tableFolder) watermark() uint64 {
+	newest, parts := map[int]uint64{}, 1
+	for _, m := range f.markers() {
+		newest[m.Part], parts = m.Watermark, m.Parts
+	}
+	if len(newest) < parts {
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(newest)))
+}
+
 func (f tableFolder) await(t *testing.T, ts uint64) tableFolder {
 	t.Helper()
 	await(t, string(f)+" has a watermark", func() bool {
@@ -172,6 +184,25 @@ SELECT json_array(database || '.' || name, NULL) FROM tables;
 	duckdb := exec.CommandContext(t.Context(), testtool.Find(t, "duckdb"), "-list", "-noheader", "-bail")
 	duckdb.Stdin, duckdb.Env = strings.NewReader(script), append(os.Environ(), "TZ=UTC")
 	mustEqualInParquet(t, "DuckDB", duckdb, want)
+}
+
+// inDuckDB returns each row of a query's answer, by the columns' names.
+func (f tableFolder) inDuckDB(t *testing.T, query string) (rows []map[string]string) {
+	duckdb := exec.CommandContext(t.Context(), testtool.Find(t, "duckdb"), "-jsonlines", "-bail")
+	duckdb.Stdin = strings.NewReader(fmt.Sprintf("SET threads = 2; SET VARIABLE place = '%s';\n.read ../../examples/duckdb/rows.sql\n%s;", f, query))
+	output, err := duckdb.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v: %.3000s", query, err, output)
+	}
+	for line := range bytes.Lines(output) {
+		var row map[string]json.RawMessage
+		check(t, json.Unmarshal(line, &row))
+		rows = append(rows, map[string]string{})
+		for column, value := range row {
+			rows[len(rows)-1][column] = jsonCell(value)
+		}
+	}
+	return rows
 }
 
 // Spark takes seconds over each table, so it reads those whose files differ most, and one of each kind of DDL.

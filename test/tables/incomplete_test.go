@@ -28,6 +28,8 @@ func TestASubscriptionThatLacksATableIsIncompleteEverywhere(t *testing.T) {
 	n.expect(`fairfeed subscription describe unread`, "State:", " incomplete\n", "Lacks:", "lake.notes", "Remedy:", "--add-table 'lake.notes'")
 	n.expect(eventually+`eventually 'subscription_incomplete.subscription="unread". 1'`+metrics+metrics, `subscription_state{state="running",subscription="unread"} 1`)
 	n.expect(`curl -sS "http://$FAIRFEED_SERVER/?subscription=unread"`, ">incomplete", "What its copy lacks", "lake.notes")
+	n.expect(eventually + `eventually '<li class="name">lake.notes<li class="name">lake.users' curl -sS "http://$FAIRFEED_SERVER/?subscription=unread"
+		eventually ' lake.users ' fairfeed subscription shards lake`)
 	if sub := must(f.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "unread"})); sub.State != fairfeedv1.Subscription_RUNNING {
 		t.Errorf("a program that waits for RUNNING is told %s", sub.State)
 	}

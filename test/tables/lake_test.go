@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -204,8 +205,14 @@ func startSeaweed(t *testing.T) *seaweed {
 	s := &seaweed{t: t, dir: t.TempDir()}
 	ports := map[string]string{}
 	var host string
-	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port", "s3.port.grpc", "s3.port.iceberg"} {
+	firstPort := 14000 + 10*rand.IntN(600)
+	for i, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port", "s3.port.grpc", "s3.port.iceberg"} {
 		host, ports[flag], _ = net.SplitHostPort(proc.NewAddress())
+		if role, isGRPC := strings.CutSuffix(flag, ".port.grpc"); isGRPC {
+			// The server calls itself through a socket that it names after the port alone, so two runs on one machine would be mixed.
+			ports[flag] = fmt.Sprint(firstPort + i)
+			t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%s.sock", role, ports[flag])) })
+		}
 		s.args = append(s.args, "-"+flag+"="+ports[flag])
 	}
 	s.args = append(s.args, "-ip="+host, "-ip.bind="+host, "-dir="+s.dir, "-s3", "-master.telemetry=false", "-volume.max=100", "-volume.minFreeSpace=0",
@@ -216,9 +223,12 @@ func startSeaweed(t *testing.T) *seaweed {
 	shell := exec.Command("weed", "shell", fmt.Sprintf("-master=%s:%s.%s", host, ports["master.port"], ports["master.port.grpc"]))
 	shell.Stdin = strings.NewReader("s3tables.bucket -create -name warehouse -account 000000000000\n")
 	check(t, shell.Run())
-	client := must(minio.New(s.s3, &minio.Options{Creds: credentials.NewStaticV4(s3User, s3Password, ""), Region: "us-east-1"}))
-	check(t, client.MakeBucket(t.Context(), "lake", minio.MakeBucketOptions{}))
+	check(t, s.client().MakeBucket(t.Context(), "lake", minio.MakeBucketOptions{}))
 	return s
+}
+
+func (s *seaweed) client() *minio.Client {
+	return must(minio.New(s.s3, &minio.Options{Creds: credentials.NewStaticV4(s3User, s3Password, ""), Region: "us-east-1"}))
 }
 
 func (s *seaweed) start() {

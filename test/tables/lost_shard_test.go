@@ -6,12 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
-
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/control"
 )
@@ -22,11 +17,7 @@ func TestAShardThatIsLostBetweenADeleteAndAnImportFailsTheSubscription(t *testin
 	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "busy", Prefixes: [][]byte{[]byte(tableKeys(busy))}})
 	f.getsKeys(row)
 	f.stop()
-	var export *fairfeedv1.Export
-	im.await("the record of splits", func() bool {
-		export = must(exportOf(ctx, im.api, "busy"))
-		return len(export.Subscriptions[0].SplitKeys) > 0
-	})
+	export := must(exportOf(ctx, im.api, "busy"))
 	reimport := func(between func()) *fairfeedv1.Subscription {
 		im.operate(t, "busy", "delete --force")
 		between()
@@ -44,29 +35,17 @@ func TestAShardThatIsLostBetweenADeleteAndAnImportFailsTheSubscription(t *testin
 	f.getsKeys()
 }
 
-const recordOfSplits = "/fairfeed/splits"
-
-// followManyTables returns once the record in etcd has all their keys. They are many, so that a loss is likely to spare the definitions.
-func (im *importer) followManyTables() (ids []int64, etcd *clientv3.Client) {
+// createManyTables makes them many, so that a loss is likely to spare the definitions.
+func (im *importer) createManyTables() (ids []int64) {
 	for id := int64(100); id < 150; id++ {
 		im.create(id, fmt.Sprint("order", id))
 		ids = append(ids, id)
 	}
 	check(im, im.control.SplitTables(im.Context(), ids...))
-	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.order*"}}).passes(im.now()).stop()
-	etcd = must(clientv3.NewFromURL(im.pd))
-	im.Cleanup(func() { _ = etcd.Close() })
-	im.await("the record of splits", func() bool {
-		var split keys.Set
-		for _, page := range must(etcd.Get(im.Context(), recordOfSplits, clientv3.WithPrefix())).Kvs {
-			stored := new(fairfeedv1.Keys)
-			check(im, proto.Unmarshal(page.Value, stored))
-			split = split.Union(keys.SetFromProto(stored.Ranges))
-		}
-		return !slices.ContainsFunc(ids, func(id int64) bool { return !split.Contains(rowsOf(id)) })
-	})
-	return ids, etcd
+	return ids
 }
+
+var manyOrders = &fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.order*"}}
 
 func (im *importer) describeOrders() *fairfeedv1.Subscription {
 	sub, _ := im.api.DescribeSubscription(im.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "orders"})
@@ -80,28 +59,20 @@ func isLost(sub *fairfeedv1.Subscription) bool {
 // A puller that starts knows no table's keys at first, and must not take them for keys that nobody follows.
 func TestATablesShardThatIsLostWhileNoPullerRunsFailsItsSubscription(t *testing.T) {
 	im := startTiDB(t)
-	ids, _ := im.followManyTables()
+	ids := im.createManyTables()
+	im.subscribe(manyOrders).passes(im.now()).stop()
 	im.loseUnseen(1, ids...)
 	im.await("its failure", func() bool { return isLost(im.describeOrders()) })
 }
 
-func TestAShardThatIsLostBeforeItsSplitIsRecordedFailsItsSubscription(t *testing.T) {
+// The pullers die as soon as the create has returned. A later subscription to the same tables has lost nothing.
+func TestAShardThatIsLostBeforeAnyPullerFollowsItFailsItsSubscription(t *testing.T) {
 	im := startTiDB(t)
-	ids, etcd := im.followManyTables()
-	im.killPullers(0, 1)
-	must(etcd.Delete(t.Context(), recordOfSplits, clientv3.WithPrefix())) // as if they had died a moment sooner
+	ids := im.createManyTables()
+	must(im.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: manyOrders}))
 	im.loseUnseen(1, ids...)
-	var sub *fairfeedv1.Subscription
-	lostTS := im.now()
-	im.await("a verdict", func() bool {
-		sub = im.describeOrders()
-		return isLost(sub) || sub.GetResolvedTs() > lostTS && int(sub.GetShards().GetLive()) == len(ids)
-	})
-	var wrong error
-	if !isLost(sub) {
-		wrong = fmt.Errorf("it is %s: %s", sub.State, sub.StateReason)
-	}
-	testtool.KnownIssue(t, "shard-lost-before-it-is-recorded", wrong)
+	im.await("its failure", func() bool { return isLost(im.describeOrders()) })
+	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "later", Tables: manyOrders.Tables}).passes(im.now())
 }
 
 // loseUnseen has an unsafe recovery replace some of the tables' shards at a time, until that of one of ids is among them.

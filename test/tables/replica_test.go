@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // replica is a copy that keeps no raw keys. It applies rows at the checkpoint that covers them.
@@ -59,7 +61,10 @@ func (r *replica) handle(event client.Event) error {
 		r.change = event.TableChanges
 	case client.Rewind:
 		if r.byTable {
-			r.waiting = slices.DeleteFunc(r.waiting, func(row replicaRow) bool { return row.ts > event.TS })
+			r.waiting = slices.DeleteFunc(r.waiting, func(row replicaRow) bool {
+				key := rowKey([2]int64{row.id.physical, must(strconv.ParseInt(row.id.key, 10, 64))})
+				return row.ts > event.TS && keys.SetFromProto(event.Ranges).Contains(key)
+			})
 		}
 	case client.Rows:
 		return r.hold(event)

@@ -5,21 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -287,23 +294,76 @@ func (c searchCase) seekBack() {
 	c.mustEqual()
 }
 
-// The first owner writes a row and deletes it. The second has come only as far as the put.
+// Once a row has been seen to go, it must stay away, wherever an owner fails and however late a shard is.
 func (c searchCase) repeatAPut() {
-	c.search.do("PUT replayed", `{"settings": {"gc_deletes": "0s"}}`)
-	put := sinktest.Row(1, 1, "gone", 2)
-	remove := change.Change{Key: put.Key, PreviousValue: put.Value, CommitTS: 3, Op: fairfeedv1.Change_DELETE}
-	for _, changes := range [][]change.Change{{put, remove}, {put}} {
-		w := sinktest.Open(c.t, must(sink.Parse("opensearch://"+c.search.address+"/replayed?timeout=1m")), destination.Environment{}, sinktest.Part(1))
-		w.Begin(1)
-		check(c.t, w.(destination.TableWriter).Define(sinktest.Listing(sinktest.Table(1, "a"))))
-		check(c.t, errors.Join(w.Write(slices.Values(changes)), w.Flush(destination.Checkpoint{})))
-		time.Sleep(2 * time.Second) // The server's clock for deletes is coarse.
+	// The row ids are the store's own, so that a primary key can move between them.
+	table := sinktest.Table(1, "a")
+	table.Indexes[0].Parts[0].Column = "note"
+	put := func(id int64, key string, ts uint64) change.Change { return sinktest.Row(1, id, key, ts) }
+	replace := func(c change.Change, key string, ts uint64) change.Change {
+		next := change.Change{Key: c.Key, PreviousValue: c.Value, CommitTS: ts, Op: fairfeedv1.Change_DELETE}
+		if key != "" {
+			next.Value, next.Op = put(0, key, ts).Value, fairfeedv1.Change_PUT
+		}
+		return next
 	}
-	var wrong error
-	if document, err := c.search.try("GET replayed/_source/1", ""); err == nil {
-		wrong = fmt.Errorf("the deleted row is back: %s", document)
+	gone, moved, early, late := put(1, "gone", 2), put(2, "from", 2), put(3, "gone", 6), put(4, "kept", 3)
+	changes := []change.Change{early, replace(early, "", 7), gone, moved, replace(gone, "", 4), replace(moved, "to", 5), late}
+
+	// failing is how many saves of the state succeed once the flush has begun.
+	for failing := range 3 {
+		index, saves := fmt.Sprint("replayed", failing), new(atomic.Int64)
+		c.search.do("PUT "+index, `{"settings": {"gc_deletes": "0s"}}`)
+		direct := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.search.address})
+		seen := map[string]string{}
+		look := func() {
+			for _, id := range []string{"gone", "from", "to", "kept"} {
+				if _, err := c.search.try("GET "+index+"/_source/"+id, ""); (err == nil) != strings.HasSuffix(seen[id], "+") {
+					seen[id] += map[bool]string{true: "+", false: "-"}[err == nil]
+				}
+			}
+		}
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut && strings.HasPrefix(r.URL.Path, "/fairfeed/_doc") && saves.Add(-1) < 0 {
+				http.Error(w, "the owner has failed", http.StatusBadRequest)
+				return
+			}
+			direct.ServeHTTP(w, r)
+		}))
+		defer proxy.Close()
+		for owner := range 2 {
+			saves.Store(math.MaxInt32)
+			w := sinktest.Open(c.t, must(sink.Parse("opensearch://"+proxy.Listener.Addr().String()+"/"+index+"?timeout=1m")), destination.Environment{}, sinktest.Part(1))
+			if w.(destination.Committer).Last().ResumeTS == 9 {
+				break
+			}
+			w.Begin(1)
+			check(c.t, w.(destination.TableWriter).Define(sinktest.Listing(table)))
+			for _, one := range changes {
+				check(c.t, errors.Join(w.Write(slices.Values([]change.Change{one})), w.Flush(destination.Checkpoint{})))
+				if look(); one.Op == fairfeedv1.Change_DELETE {
+					c.search.forgetDeletes(index)
+				}
+			}
+			if owner == 0 {
+				saves.Store(int64(failing))
+			}
+			err := w.Flush(destination.Checkpoint{Position: must(position.Encode(&pullerv1.Reader{Epoch: 1}, position.Position{TS: 9})), ResumeTS: 9})
+			if look(); (err != nil) != (owner == 0 && failing < 2) {
+				c.t.Errorf("owner %d's flush with %d saves gave %v", owner, failing, err)
+			}
+			c.search.forgetDeletes(index)
+		}
+		if want := map[string]string{"gone": "+-", "from": "+-", "to": "+", "kept": "+"}; !maps.Equal(seen, want) {
+			c.t.Errorf("with a failure after %d saves, the rows came and went as %v, want %v", failing, seen, want)
+		}
 	}
-	testtool.KnownIssue(c.t, "deleted-document-returns-in-a-replay", wrong)
+}
+
+// forgetDeletes waits out a gc_deletes of 0. The server's clock for that moves five times a second.
+func (s *searchServer) forgetDeletes(index string) {
+	s.do("POST "+index+"/_refresh", "")
+	time.Sleep(500 * time.Millisecond)
 }
 
 func (c searchCase) verifyAndRepair() {

@@ -19,7 +19,10 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
-var soak = flag.Duration("soak", 0, "play TPC-C, DDLs and kills for so long, in four rounds, into Iceberg, OpenSearch and Redis")
+var (
+	soak     = flag.Duration("soak", 0, "play TPC-C, DDLs and kills for so long, in four rounds, into Iceberg, OpenSearch and Redis")
+	soakLake = flag.Bool("soak-lake", true, "include Iceberg, whose comparisons take the longest")
+)
 
 // soaked is a destination whose server gets killed.
 type soaked struct {
@@ -47,7 +50,10 @@ func TestDestinationsOutlastTPCCAndKills(t *testing.T) {
 	f := startLab(t, "--set", "pullers.count=3", "--set", "duration_s=86400", "--set", "store.history_retention_s=3600", "--set", "timeline=["+strings.Join(kills, ", ")+"]",
 		"--set", fmt.Sprintf("pullers.flags=[--sink-secrets, %q]", writeS3Secrets(t))).addFront(t)
 	s := f.createDatabase(t, "tpcc")
-	all := startSoaked(t, s)
+	all := startSoaked(t)
+	if *soakLake {
+		all["lake"] = startSoakedLake(t, s)
+	}
 	s.run("CREATE TABLE copied (id INT PRIMARY KEY, price DECIMAL(10,2))")
 	s.landed()
 	for name, to := range all {
@@ -59,6 +65,9 @@ func TestDestinationsOutlastTPCCAndKills(t *testing.T) {
 		t.Logf("%v: %s", err, output[max(len(output)-100, 0):])
 	}
 	tpcc("prepare --no-check")
+	prepared := s.landed()
+	await(t, "Redis has the rows", func() bool { return min(all["redis"].watermark(), all["with-del"].watermark()) >= prepared })
+	all["with-del"].rows()
 	for round, ddls := 0, 0; round < 4; round++ {
 		ctx, cancel := context.WithTimeout(t.Context(), *soak/4)
 		var work sync.WaitGroup
@@ -91,14 +100,18 @@ func TestDestinationsOutlastTPCCAndKills(t *testing.T) {
 	}
 }
 
-func startSoaked(t *testing.T, s *session) map[string]soaked {
-	seaweed, search, redis := startSeaweed(t), startSearch(t), startRedis(t, "--appendonly", "yes")
+func startSoakedLake(t *testing.T, s *session) soaked {
+	seaweed := startSeaweed(t)
 	lake := startSpark(t).inSeaweed(t, seaweed)
+	return soaked{sinkTarget{
+		uri:       seaweed.uri("tpcc", seaweed.s3, seaweed.catalog) + "format=iceberg&flush-interval=2s&compact-interval=30s&retain=2m",
+		watermark: func() uint64 { return lake.watermark("lake") }, rows: func() []string { return lake.lines(s.database) },
+	}, func() { seaweed.kill(); seaweed.start() }}
+}
+
+func startSoaked(t *testing.T) map[string]soaked {
+	search, redis, cache := startSearch(t), startRedis(t, "--appendonly", "yes"), startRedis(t, "--appendonly", "yes")
 	return map[string]soaked{
-		"lake": {sinkTarget{
-			uri:       seaweed.uri("tpcc", seaweed.s3, seaweed.catalog) + "format=iceberg&flush-interval=2s&compact-interval=30s&retain=2m",
-			watermark: func() uint64 { return lake.watermark("lake") }, rows: func() []string { return lake.lines(s.database) },
-		}, func() { seaweed.kill(); seaweed.start() }},
 		"search": {sinkTarget{
 			uri:       "opensearch://" + search.address + "/tpcc-{table}?parts=2",
 			watermark: func() uint64 { return search.watermark("tpcc-{table}") }, rows: func() []string { return search.lines("tpcc-") },
@@ -106,14 +119,45 @@ func startSoaked(t *testing.T, s *session) map[string]soaked {
 		"redis": {sinkTarget{
 			uri:       "redis://" + redis.address + "?set=row:{table}:{key}",
 			watermark: func() uint64 { return redis.watermark("redis") },
-			rows: func() (lines []string) {
-				for some := range slices.Chunk(redis.keys("row:*"), 10_000) {
-					for i, row := range must(redigo.ByteSlices(redis.try("MGET", redigo.Args{}.AddFlat(some)...))) {
-						lines = append(lines, lineOfJSON(strings.Split(some[i], ":")[1], row))
-					}
-				}
-				return lines
-			},
+			rows:      func() []string { return slices.Collect(maps.Values(keptRows(redis))) },
 		}, func() { redis.kill(); redis.start() }},
+		"with-del": {sinkTarget{
+			uri:       "redis://" + cache.address + "?del=row:{table}:{key}",
+			watermark: func() uint64 { return cache.watermark("with-del") },
+			rows:      func() []string { return readThrough(t, cache, keptRows(redis)) },
+		}, func() { cache.kill(); cache.start() }},
 	}
+}
+
+// eachValue visits the keys under row:, which are too many for one request.
+func (s *redisServer) eachValue(visit func(key string, value []byte)) {
+	for some := range slices.Chunk(s.keys("row:*"), 10_000) {
+		for i, value := range must(redigo.ByteSlices(s.try("MGET", redigo.Args{}.AddFlat(some)...))) {
+			visit(some[i], value)
+		}
+	}
+}
+
+func keptRows(s *redisServer) map[string]string {
+	lines := map[string]string{}
+	s.eachValue(func(key string, row []byte) { lines[key] = lineOfJSON(strings.Split(key, ":")[1], row) })
+	return lines
+}
+
+// readThrough returns what a reader of every row would get, and fills the cache. rows has been compared with the source.
+// It leaves out of the cache the tables whose columns come and go, since those DDLs need no invalidation.
+func readThrough(t *testing.T, cache *redisServer, rows map[string]string) []string {
+	read, hits := maps.Clone(rows), 0
+	cache.eachValue(func(key string, line []byte) { read[key], hits = string(line), hits+1 })
+	t.Logf("the cache had kept %d rows", hits)
+	var fill redigo.Args
+	for key, line := range rows {
+		if !strings.HasPrefix(key, "row:stock:") && !strings.HasPrefix(key, "row:district:") {
+			fill = fill.Add(key, line)
+		}
+	}
+	for some := range slices.Chunk(fill, 10_000) {
+		cache.do("MSET", some...)
+	}
+	return slices.Collect(maps.Values(read))
 }

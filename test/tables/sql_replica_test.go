@@ -52,6 +52,7 @@ func TestReplicas(t *testing.T) {
 			play("a delete waits for no other row's lock", rig.deleteBesideALock)
 			play("a replica that is restored catches up", rig.restoreUnderTheSink)
 			play("an archive sets aside the rows that no longer fit", rig.keepAnArchive)
+			play("an archive gains no constraint that its kept rows may break", rig.constrainAnArchive)
 			play("seeks and rescans", rig.seek)
 			play("a seek to the replica's own watermark skips nothing", rig.seekToTheWatermark)
 			play("a reload empties no table", rig.reloadUnderReaders)

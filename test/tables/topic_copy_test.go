@@ -76,7 +76,10 @@ func (b *brokers) topicsWith(t *testing.T, prefix string) (names []string) {
 	return names
 }
 
-type kafkaRecord struct{ Topic, Key, Payload string }
+type kafkaRecord struct {
+	Topic, Key, Payload string
+	Partition           int
+}
 
 // records returns all that is committed in the topics with a prefix, a partition at a time, which is the worst order that Kafka allows.
 func (b *brokers) records(t *testing.T, prefix string) (all []kafkaRecord) {
@@ -87,12 +90,9 @@ func (b *brokers) records(t *testing.T, prefix string) (all []kafkaRecord) {
 	for _, topic := range names {
 		partitions := map[int][]kafkaRecord{}
 		for lines := b.kcat(t, "-Ce", "-t", topic, "-X", "fetch.wait.max.ms=5"); lines.More(); {
-			var record struct {
-				kafkaRecord
-				Partition int
-			}
+			var record kafkaRecord
 			check(t, lines.Decode(&record))
-			partitions[record.Partition] = append(partitions[record.Partition], record.kafkaRecord)
+			partitions[record.Partition] = append(partitions[record.Partition], record)
 		}
 		for _, partition := range slices.Sorted(maps.Keys(partitions)) {
 			all = append(all, partitions[partition]...)
@@ -123,20 +123,20 @@ type canalMessage struct {
 	Data                  []map[string]*string
 }
 
-// fromDebezium is for tables of integers. Its readers go by the record's key.
+// fromDebezium is for tables of integers and text. Its readers go by the record's key.
 func fromDebezium(t *testing.T, record kafkaRecord) canalMessage {
 	var value struct {
 		Payload struct {
 			Op     string
-			After  map[string]*int64
+			After  map[string]json.RawMessage
 			Source struct{ DB, Table string }
 		}
 	}
 	check(t, json.Unmarshal([]byte(record.Payload), &value))
 	cells := map[string]*string{}
-	for name, number := range value.Payload.After {
-		if number != nil {
-			cells[name] = new(fmt.Sprint(*number))
+	for name, raw := range value.Payload.After {
+		if cell := jsonCell(raw); cell != null {
+			cells[name] = &cell
 		}
 	}
 	op := map[string]string{"c": "INSERT", "u": "UPDATE", "d": "DELETE"}[value.Payload.Op]

@@ -27,7 +27,11 @@ func TestATopicGoesByWhatItsReadersSee(t *testing.T) {
 			s.landed()
 			k.create(s, name, "all"+map[string]string{"indexed": "?replaced-key=broadcast"}[name], c.flags)
 			k.awaitSink(t, name, s.landed())
-			s.run("ALTER TABLE t " + c.ddl)
+			if s.run("ALTER TABLE t " + c.ddl); name == "replaced" {
+				s.landed()
+				k.expect(t, `until fairfeed subscription describe replaced | grep 'a name that --where tests'; do sleep 0.1; done
+					fairfeed subscription change replaced --add-table replaced.t`)
+			}
 			k.awaitSink(t, name, s.landed())
 			records, deletes := k.records(t, name+"."), 0
 			for _, record := range records {

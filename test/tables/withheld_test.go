@@ -305,6 +305,12 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.expect(`! consume`, `"pasword" of the rule "!pasword" has matched nothing`)
 			n.expect(`sub change --force --columns '!password'; consume`, `{"id":5}`)
 		},
+		"retested": func(n narrowed) {
+			n.expect(`create --columns '!ssn' --where 'tenant = 1'; consume`)
+			n.commit("ALTER TABLE users RENAME COLUMN tenant TO former; ALTER TABLE users ADD tenant INT DEFAULT 1")
+			n.expect(`! consume; ! sub seek --force --snapshot --to now`, "a name that --where tests", "a name that --where tests")
+			n.expect(`sub change --force --where 'former = 1'; consume`, `{"id":1,"former":1,"name":"ann","tenant":1}`)
+		},
 		"unsuited": func(n narrowed) {
 			n.expect(`create --columns '!ssn' --where 'tenant = 1'`)
 			n.commit("CREATE TABLE logs (id INT PRIMARY KEY); INSERT INTO logs VALUES (6)")

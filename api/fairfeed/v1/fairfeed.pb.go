@@ -1597,6 +1597,8 @@ type Subscription struct {
 	Protection *Protection `protobuf:"bytes,37,opt,name=protection,proto3" json:"protection,omitempty"`
 	// How many tables it follows now. Unset if it follows keys, or the puller has yet to read the definitions.
 	TableCount *uint32 `protobuf:"varint,50,opt,name=table_count,json=tableCount,proto3,oneof" json:"table_count,omitempty"`
+	// The first 100 of those, as DATABASE.TABLE, if DescribeSubscription is asked for them.
+	TableNames []string `protobuf:"bytes,51,rep,name=table_names,json=tableNames,proto3" json:"table_names,omitempty"`
 	// Set only in the reply to a create, a change or a seek of tables.
 	ListChange *ListChange `protobuf:"bytes,150,opt,name=list_change,json=listChange,proto3" json:"list_change,omitempty"`
 	// Set only in the reply to a preview of a create or a change.
@@ -1815,6 +1817,13 @@ func (x *Subscription) GetTableCount() uint32 {
 		return *x.TableCount
 	}
 	return 0
+}
+
+func (x *Subscription) GetTableNames() []string {
+	if x != nil {
+		return x.TableNames
+	}
+	return nil
 }
 
 func (x *Subscription) GetListChange() *ListChange {
@@ -2560,14 +2569,16 @@ func (x *Protection) GetTakeoverSeconds() float64 {
 }
 
 type ShardStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Range         *KeyRange              `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	NodeId        uint64                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	NodeAddress   string                 `protobuf:"bytes,4,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
-	ResolvedTs    uint64                 `protobuf:"varint,5,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
-	WaitingFor    string                 `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	Puller        string                 `protobuf:"bytes,7,opt,name=puller,proto3" json:"puller,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ShardId     uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Range       *KeyRange              `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	NodeId      uint64                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeAddress string                 `protobuf:"bytes,4,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	ResolvedTs  uint64                 `protobuf:"varint,5,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
+	WaitingFor  string                 `protobuf:"bytes,6,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Puller      string                 `protobuf:"bytes,7,opt,name=puller,proto3" json:"puller,omitempty"`
+	// The subscription's tables that have rows in range, for people, if DescribeSubscription is asked for them.
+	Tables        string `protobuf:"bytes,8,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2647,6 +2658,13 @@ func (x *ShardStatus) GetWaitingFor() string {
 func (x *ShardStatus) GetPuller() string {
 	if x != nil {
 		return x.Puller
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetTables() string {
+	if x != nil {
+		return x.Tables
 	}
 	return ""
 }
@@ -3128,7 +3146,9 @@ type DescribeSubscriptionRequest struct {
 	// How many of the slowest shards to list. 0 means 5.
 	Slowest uint32 `protobuf:"varint,2,opt,name=slowest,proto3" json:"slowest,omitempty"`
 	// Leaves out the key ranges of the spec and the parts, as a listing does.
-	WithoutKeys   bool `protobuf:"varint,3,opt,name=without_keys,json=withoutKeys,proto3" json:"without_keys,omitempty"`
+	WithoutKeys bool `protobuf:"varint,3,opt,name=without_keys,json=withoutKeys,proto3" json:"without_keys,omitempty"`
+	// Names its tables, and those of its slowest shards. That takes time for each table that it has.
+	WithTables    bool `protobuf:"varint,4,opt,name=with_tables,json=withTables,proto3" json:"with_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3180,6 +3200,13 @@ func (x *DescribeSubscriptionRequest) GetSlowest() uint32 {
 func (x *DescribeSubscriptionRequest) GetWithoutKeys() bool {
 	if x != nil {
 		return x.WithoutKeys
+	}
+	return false
+}
+
+func (x *DescribeSubscriptionRequest) GetWithTables() bool {
+	if x != nil {
+		return x.WithTables
 	}
 	return false
 }
@@ -4056,7 +4083,9 @@ type ExportedSubscription struct {
 	ReplayedFromTs uint64 `protobuf:"varint,103,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
 	// Tells the consumers that had been taken over from those that the import ends. It is opaque.
 	Takeovers []byte `protobuf:"bytes,104,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
-	// Its keys within these ranges had shards that had been split or merged. An import fails it if an unsafe recovery has replaced one.
+	// An import fails it if an unsafe recovery has given some of its keys a shard with a later id. Format 6 adds it.
+	LastShardId uint64 `protobuf:"varint,106,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
+	// What earlier formats had in its place: the keys whose shards had been split or merged.
 	SplitKeys []*KeyRange `protobuf:"bytes,105,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// What format 5 had in place of allow_list. It is migrated when the subscription is next read or changed.
 	Lineage []byte `protobuf:"bytes,120,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -4340,6 +4369,13 @@ func (x *ExportedSubscription) GetTakeovers() []byte {
 		return x.Takeovers
 	}
 	return nil
+}
+
+func (x *ExportedSubscription) GetLastShardId() uint64 {
+	if x != nil {
+		return x.LastShardId
+	}
+	return 0
 }
 
 func (x *ExportedSubscription) GetSplitKeys() []*KeyRange {
@@ -8365,7 +8401,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0fnew_tables_wait\x18\x03 \x01(\bR\rnewTablesWait\x12!\n" +
 	"\fhistory_lost\x18\x04 \x01(\bR\vhistoryLost\x12#\n" +
 	"\rnewly_waiting\x18\x05 \x03(\tR\fnewlyWaiting\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\tR\x06digest\"\xd0\n" +
+	"\x06digest\x18\x06 \x01(\tR\x06digest\"\xf1\n" +
 	"\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
@@ -8404,7 +8440,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"protection\x18% \x01(\v2\x17.fairfeed.v1.ProtectionR\n" +
 	"protection\x12$\n" +
 	"\vtable_count\x182 \x01(\rH\x00R\n" +
-	"tableCount\x88\x01\x01\x129\n" +
+	"tableCount\x88\x01\x01\x12\x1f\n" +
+	"\vtable_names\x183 \x03(\tR\n" +
+	"tableNames\x129\n" +
 	"\vlist_change\x18\x96\x01 \x01(\v2\x17.fairfeed.v1.ListChangeR\n" +
 	"listChange\x12/\n" +
 	"\aeffects\x18\x97\x01 \x01(\v2\x14.fairfeed.v1.EffectsR\aeffects\"h\n" +
@@ -8506,7 +8544,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"Protection\x12-\n" +
 	"\x12unprotected_shards\x18\x01 \x01(\x04R\x11unprotectedShards\x12)\n" +
-	"\x10takeover_seconds\x18\x02 \x01(\x01R\x0ftakeoverSeconds\"\xeb\x01\n" +
+	"\x10takeover_seconds\x18\x02 \x01(\x01R\x0ftakeoverSeconds\"\x83\x02\n" +
 	"\vShardStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x17\n" +
@@ -8516,7 +8554,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"resolvedTs\x12\x1f\n" +
 	"\vwaiting_for\x18\x06 \x01(\tR\n" +
 	"waitingFor\x12\x16\n" +
-	"\x06puller\x18\a \x01(\tR\x06puller\"G\n" +
+	"\x06puller\x18\a \x01(\tR\x06puller\x12\x16\n" +
+	"\x06tables\x18\b \x01(\tR\x06tables\"G\n" +
 	"\x19VerifySubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xc0\x03\n" +
@@ -8558,11 +8597,13 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\apreview\x18\v \x01(\bR\apreview\"\x1a\n" +
 	"\x18ListSubscriptionsRequest\"\\\n" +
 	"\x19ListSubscriptionsResponse\x12?\n" +
-	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"n\n" +
+	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"\x8f\x01\n" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12!\n" +
-	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\"\xad\x04\n" +
+	"\fwithout_keys\x18\x03 \x01(\bR\vwithoutKeys\x12\x1f\n" +
+	"\vwith_tables\x18\x04 \x01(\bR\n" +
+	"withTables\"\xad\x04\n" +
 	"\x19UpdateSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x124\n" +
@@ -8650,7 +8691,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xdb\r\n" +
+	"\x11_old_cluster_gone\"\xff\r\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -8694,7 +8735,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"sink_place\x18e \x01(\tR\tsinkPlace\x12%\n" +
 	"\x0ereplayed_stamp\x18f \x01(\x04R\rreplayedStamp\x12(\n" +
 	"\x10replayed_from_ts\x18g \x01(\x04R\x0ereplayedFromTs\x12\x1c\n" +
-	"\ttakeovers\x18h \x01(\fR\ttakeovers\x124\n" +
+	"\ttakeovers\x18h \x01(\fR\ttakeovers\x12\"\n" +
+	"\rlast_shard_id\x18j \x01(\x04R\vlastShardId\x124\n" +
 	"\n" +
 	"split_keys\x18i \x03(\v2\x15.fairfeed.v1.KeyRangeR\tsplitKeys\x12\x18\n" +
 	"\alineage\x18x \x01(\fR\alineage\x12\x1d\n" +

@@ -22,6 +22,11 @@ const (
 	lastingSamples = 4
 	// Time with no room adds up to longestShortage, and time with room wears it off. Above briefShortage the puller is saturated.
 	briefShortage, longestShortage = 2 * time.Second, 10 * time.Second
+	// A puller limps from when it has been slow for limpsAfter until it has been neither slow nor behind a bad path for limpsFor.
+	// It seems well whenever its readers have just left.
+	limpsAfter, limpsFor = 1500 * time.Millisecond, 15 * time.Second
+	// A path that loses a fifth of its packets delays some answer by Margin within tardyFor.
+	tardyFor = 10 * time.Second
 )
 
 // Config connects a Board to its process.
@@ -45,7 +50,10 @@ type Board struct {
 	samples   [lastingSamples]Health
 	sampledAt time.Time
 	shortage  time.Duration
-	peers     map[string]*peer
+	// slowFor is for how long it has been slow without a break, and limpsUntil is zero or past unless it limps.
+	slowFor    time.Duration
+	limpsUntil time.Time
+	peers      map[string]*peer
 }
 
 type peer struct {
@@ -53,6 +61,8 @@ type peer struct {
 	asking bool
 	// waited is for how long it has left a heartbeat unanswered. It grows by ticks, so a pause of this process counts against no peer.
 	waited time.Duration
+	// tardyUntil is tardyFor after the last answer that took longer than Margin, though the peer was not late.
+	tardyUntil time.Time
 }
 
 // NewBoard returns one on which all are fresh until Run.
@@ -73,6 +83,9 @@ func (b *Board) Run(ctx context.Context) {
 		}
 		b.mu.Lock()
 		own.Delay = max(own.Delay, time.Since(b.sampledAt)-2*interval) // The process may have been paused.
+		if !own.Late() && b.hasBadPathLocked() {
+			own.Delay, own.Cause = 2*Margin, "its path to the other pullers is slow"
+		}
 		if own.HasRoom() && !holdsBack {
 			b.shortage = max(b.shortage-interval, 0)
 		} else {
@@ -93,20 +106,57 @@ func (b *Board) Run(ctx context.Context) {
 			}
 		}
 		b.mu.Unlock()
+		b.noteSlow(b.Slow(b.config.Self))
 	}
+}
+
+func (b *Board) noteSlow(slow bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.slowFor += interval; !slow {
+		b.slowFor = 0
+	}
+	if b.slowFor >= limpsAfter || b.hasBadPathLocked() {
+		b.limpsUntil = time.Now().Add(limpsFor)
+	}
+}
+
+// Limps reports whether this process has lately been slow for a while.
+func (b *Board) Limps() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Now().Before(b.limpsUntil)
 }
 
 func (b *Board) ask(ctx context.Context, address string, p *peer) {
 	ctx, cancel := context.WithTimeout(ctx, 2*goneAfter)
 	defer cancel()
+	asked := time.Now()
 	answer, err := peerv1.NewPeerClient(b.config.Dial(address)).Heartbeat(ctx, new(peerv1.HeartbeatRequest))
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	*p = peer{said: Health{
+	*p = peer{tardyUntil: p.tardyUntil, said: Health{
 		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(), Congested: answer.GetCongested(), Saturated: answer.GetSaturated(),
 		Scanning: answer.GetScanning(),
 		Gone:     err != nil && status.Code(err) != codes.Unimplemented, // A puller of the last release has answered, and counts as fresh.
 	}}
+	if !p.said.Late() && time.Since(asked) > Margin {
+		p.tardyUntil = time.Now().Add(tardyFor)
+	}
+}
+
+// hasBadPathLocked reports whether this process limps, and most of its peers' answers have lately been slow to come.
+// It would look fresh otherwise, since its readers have left, and their verdicts do not get through.
+func (b *Board) hasBadPathLocked() bool {
+	now, balance := time.Now(), 0
+	for _, p := range b.peers {
+		if now.Before(p.tardyUntil) {
+			balance++
+		} else if !p.said.Gone {
+			balance--
+		}
+	}
+	return balance > 0 && now.Before(b.limpsUntil)
 }
 
 // Answer is this process's answer to a heartbeat.

@@ -19,6 +19,7 @@ import (
 type machine struct {
 	grpc.ClientConnInterface
 	delay     time.Duration
+	roundTrip time.Duration
 	frozen    bool
 	congested []string
 	code      codes.Code
@@ -29,6 +30,7 @@ func (m machine) Invoke(ctx context.Context, _ string, _, reply any, _ ...grpc.C
 		<-ctx.Done()
 		return ctx.Err()
 	}
+	time.Sleep(m.roundTrip)
 	reply.(*peerv1.HeartbeatResponse).DelayMs = uint64(m.delay.Milliseconds())
 	reply.(*peerv1.HeartbeatResponse).Congested = m.congested
 	return status.Error(m.code, "")
@@ -140,6 +142,34 @@ func TestASaturatedPullerIsAvoidedOnlyBesideOneThatHasRoom(t *testing.T) {
 			defer cancel()
 			if board.Run(ctx); board.Avoids("self") != want || board.Slow("self") {
 				t.Errorf("beside a delay of %v it is avoided: %v, and slow: %v", peerDelay, board.Avoids("self"), board.Slow("self"))
+			}
+		})
+	}
+}
+
+func TestAPullerLimpsThroughTheLullsAfterItHasBeenSlowForAWhile(t *testing.T) {
+	for slowFor, want := range map[time.Duration]bool{2 * time.Second: false, 3 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			board := run(t, func() time.Duration { return map[bool]time.Duration{true: time.Second}[time.Since(began) < slowFor] }, machine{})
+			if time.Sleep(limpsFor); board.Limps() != want {
+				t.Errorf("after %v of being late, its limping is %t", slowFor, !want)
+			}
+			if time.Sleep(slowFor); board.Limps() {
+				t.Error("it limps for ever")
+			}
+		})
+	}
+}
+
+func TestAPullerThatLimpsStaysSlowWhileAFreshPeersAnswersAreTardy(t *testing.T) {
+	for slowFor, want := range map[time.Duration]bool{0: false, 3 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			own := func() time.Duration { return map[bool]time.Duration{true: time.Second}[time.Since(began) < slowFor] }
+			board := run(t, own, machine{roundTrip: 2 * Margin})
+			if time.Sleep(time.Minute); board.Limps() != want || board.Slow("self") != want {
+				t.Errorf("a minute after %v of being late, its limping or slowness is %t", slowFor, !want)
 			}
 		})
 	}

@@ -41,8 +41,8 @@ type Cursor struct {
 	all, ranges keys.Set
 	front       uint64
 	next        atomic.Uint64
-	// pin says that it only keeps the log.
-	pin bool
+	// pin says that it only keeps the log, and spare that its reader has another to read.
+	pin, spare bool
 	// highTS is that of the last block read, and turnBytes how much of the disk its last turn passed.
 	highTS    uint64
 	turnBytes int
@@ -102,10 +102,12 @@ func (l *Log) NewCursor() *Cursor {
 }
 
 // Pin keeps the changes of ranges above ts, or as many of them as are left, until the cursor is closed.
-func (l *Log) Pin(ranges keys.Set, ts uint64) *Cursor {
+func (l *Log) Pin(ranges keys.Set, ts uint64) *Cursor { return l.pin(ranges, ts, false) }
+
+func (l *Log) pin(ranges keys.Set, ts uint64, spare bool) *Cursor {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := &Cursor{log: l, all: ranges, pin: true}
+	c := &Cursor{log: l, all: ranges, Above: ts, pin: true, spare: spare}
 	c.next.Store(l.mu.first + uint64(l.searchLocked(ts)))
 	l.mu.cursors[c] = struct{}{}
 	return c

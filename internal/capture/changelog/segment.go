@@ -13,8 +13,8 @@ import (
 const (
 	// generations is how many sets of files share the disk limit. A set has a file for each of up to maxSlices slices.
 	generations, maxSlices = 64, 12
-	// A full disk keeps what a reader is waiting for awaitedLonger times as long as what one might ask for. See journal/log-by-slice.md.
-	awaitedLonger = 4
+	// A full disk gives up its oldest file. Those that a reader awaits age slowest, then the spare copies of such, and then all others.
+	awaitedAgeing, spareAgeing, unwantedAgeing = 4, 5, 16
 	// expectFor is how long a call of Expect holds.
 	expectFor = 10 * time.Second
 )
@@ -27,7 +27,6 @@ type segment struct {
 	generation uint64
 	// end follows its last block, whose highTS it has. Both change under Log.mu.
 	end, highTS uint64
-	expected    atomic.Pointer[time.Time]
 	evicted     atomic.Bool
 }
 
@@ -59,31 +58,34 @@ func (r rows) bySlice(ends []string) iter.Seq2[keys.Range, [2]int] {
 	}
 }
 
-// Expect says that a reader may soon come for the changes of ranges above ts. A full disk then treats them as if they were pinned.
-func (l *Log) Expect(ranges keys.Set, ts uint64) {
-	now := time.Now()
+// Expect pins the changes of span above ts for a while, if they are on disk. A reader that has another puller in mind makes them only a spare.
+func (l *Log) Expect(span keys.Range, ts uint64, spare bool) {
 	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for _, seg := range l.mu.segments {
-		if seg.highTS > ts && ranges.Overlaps(seg.span) {
-			seg.expected.Store(&now)
-		}
+	onDisk := l.searchLocked(ts) < l.mu.spilled
+	l.mu.RUnlock()
+	if onDisk {
+		time.AfterFunc(expectFor, l.pin(keys.Set{span}, ts, spare).Close)
 	}
 }
 
-func (l *Log) awaitedLocked(seg *segment) bool {
-	if at := seg.expected.Load(); at != nil && time.Since(*at) < expectFor {
-		return true
-	}
+// ageingLocked returns how fast seg ages. A pin that has lost its first changes there awaits none
+// of the later ones: its reader must ask the store, which sends those too.
+func (l *Log) ageingLocked(seg *segment) uint64 {
+	ageing, floor := uint64(unwantedAgeing), l.floorOfLocked(keys.Set{seg.span})
 	for c := range l.mu.cursors {
-		if from, wants := c.wantsLocked(); wants && from < seg.end && c.all.Overlaps(seg.span) {
-			return true
+		switch from, wants := c.wantsLocked(); {
+		case !wants || from >= seg.end || !c.all.Overlaps(seg.span):
+		case c.pin && c.Above < floor && c.Above < l.floorOfLocked(c.all.Clip(seg.span)):
+		case c.spare:
+			ageing = spareAgeing
+		default:
+			return awaitedAgeing
 		}
 	}
-	return false
+	return ageing
 }
 
-// leastWantedLocked returns the segment to give up next. There must be one.
+// leastWantedLocked returns the segment to give up next. There must be one. Of equally old ones it takes the largest, so that the fewest slices go.
 func (l *Log) leastWantedLocked() (least *segment) {
 	var greatestAge uint64
 	seen := make(map[keys.Range]bool)
@@ -92,11 +94,8 @@ func (l *Log) leastWantedLocked() (least *segment) {
 			continue
 		}
 		seen[seg.span] = true
-		age := l.mu.first + uint64(len(l.mu.blocks)) - seg.generation
-		if !l.awaitedLocked(seg) {
-			age *= awaitedLonger
-		}
-		if age > greatestAge {
+		age := (l.mu.first + uint64(len(l.mu.blocks)) - seg.generation) * l.ageingLocked(seg)
+		if age > greatestAge || age == greatestAge && seg.file.Size() > least.file.Size() {
 			least, greatestAge = seg, age
 		}
 	}

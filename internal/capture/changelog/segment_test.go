@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,7 @@ var (
 func TestAFullDiskKeepsTheSliceThatAReaderAwaits(t *testing.T) {
 	for name, await := range map[string]func(*fixture){
 		"pinned":   func(f *fixture) { f.Pin(lastQuarter, 0) },
-		"expected": func(f *fixture) { f.Expect(lastQuarter, 0) },
+		"expected": func(f *fixture) { f.Expect(lastQuarter[0], 0, true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -57,8 +58,33 @@ func TestAStalledReaderLeavesOtherSlicesAShareOfTheDisk(t *testing.T) {
 			t.Errorf("a cursor in an evicted segment got %v, and another slice's floor is %d", err, f.FloorOf(lastQuarter))
 		}
 		f.grow(1000)
-		if kept := uint64(len(f.all)) - f.FloorOf(firstQuarter); kept < diskChanges/awaitedLonger {
+		if kept := uint64(len(f.all)) - f.FloorOf(firstQuarter); kept < diskChanges*awaitedAgeing/unwantedAgeing {
 			t.Errorf("the log reaches back %d changes", kept)
 		}
 	})
+}
+
+// The disk holds nearly all of what is awaited. A slice that lacks any of its changes must be read from the store whole.
+func TestADiskThatIsALittleTooSmallLosesFewSlicesAndSparesFirst(t *testing.T) {
+	for _, lastIsSpare := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, t.TempDir(), 16<<20)
+			f.SetSlices(quarters)
+			var spans []keys.Range
+			for i, start := range quarters {
+				spans = append(spans, keys.Range{Start: start, End: append(quarters[1:], keys.Infinity)[i]})
+			}
+			for len(f.all) < 17<<10 {
+				f.grow(10)
+				for i, span := range spans {
+					f.Expect(span, 0, lastIsSpare && i == 3)
+				}
+				time.Sleep(time.Second)
+			}
+			lost := slices.DeleteFunc(slices.Clone(spans), func(span keys.Range) bool { return f.FloorOf(keys.Set{span}) == 0 })
+			if len(lost) != 1 || lastIsSpare && lost[0] != spans[3] {
+				t.Errorf("with a spare: %t; it has lost the oldest changes of %v", lastIsSpare, lost)
+			}
+		})
+	}
 }

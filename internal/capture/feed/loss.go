@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -17,39 +16,23 @@ import (
 // maxLossChecks is how many outdated routes are asked about at once.
 const maxLossChecks = 8
 
-// SetSplit names keys whose shards are past version 1, which makes a route of that version an old one.
-func (f *Feed) SetSplit(set keys.Set) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.split = set
-}
+// SetOldShards says that no shard up to that id is a loss. It comes before Run.
+func (f *Feed) SetOldShards(lastID uint64) { f.lastOldShard = lastID }
 
-// TakeSplit returns the keys that have been routed to a shard past version 1 since the last call.
-func (f *Feed) TakeSplit() keys.Set {
-	f.mu.Lock()
-	taken := f.newlySplit
-	f.newlySplit = nil
-	f.mu.Unlock()
-	return keys.NewSet(taken...)
-}
-
-func (f *Feed) noteVersionLocked(route tikv.Route) {
-	switch last := len(f.newlySplit) - 1; {
-	case route.Version <= 1:
-		f.newestUnsplit = max(f.newestUnsplit, route.Shard)
-	case last >= 0 && f.newlySplit[last].End == route.Range.Start:
-		f.newlySplit[last].End = route.Range.End
-	default:
-		f.newlySplit = append(f.newlySplit, route.Range)
-	}
+// isNewlyRebuiltLocked reports whether an unsafe recovery has made a shard, and Config.Lost has yet to be told.
+// Nothing else makes one at version 1, but for a store's first.
+func (f *Feed) isNewlyRebuiltLocked(route tikv.Route) bool {
+	return route.Version == 1 && route.Shard > f.lastOldShard && !f.rebuilt[route.Shard]
 }
 
 // suspectLossLocked is called when a look-up gives s an older route than its keys have had. Usually the placement server
-// is only behind, so the route goes to detectLoss only if that lasts. But a new shard at version 1 goes at once:
+// is only behind, so the route goes to detectLoss only if that lasts. But a rebuilt shard goes at once:
 // it is empty, so the store may soon merge it away, and no sign of the loss is left then.
 func (f *Feed) suspectLossLocked(s *shard, route tikv.Route) {
-	isNew := route.Version == 1 && (route.Shard > f.newestUnsplit || f.sawLoss)
-	if _, known := f.suspects[route]; !known && s.State() == lookingUp && (isNew || time.Since(s.attempt.began) > flapWindow) {
+	if _, known := f.suspects[route]; known || s.State() != lookingUp {
+		return
+	}
+	if f.isNewlyRebuiltLocked(route) || time.Since(s.attempt.began) > flapWindow {
 		f.suspects[route] = false
 		f.wakeDetector.Raise()
 	}
@@ -102,17 +85,15 @@ func (f *Feed) takeSuspects() (routes []tikv.Route) {
 
 // startOver fails the subscriptions of route's keys, which ends their streams, and only then lets those keys advance again.
 func (f *Feed) startOver(ctx context.Context, route tikv.Route) {
-	reason := fmt.Sprintf("the store has rebuilt the keys in %s, as after an unsafe recovery, so committed changes may be lost", route.Range)
-	f.logger.Error("the store has lost a shard", "range", route.Range, "new_shard", route.Shard)
 	now := f.Now()
-	for failures := 1; f.lost(ctx, route.Range, now, reason) != nil; failures++ {
+	for failures := 1; f.lost(ctx, route, now) != nil; failures++ {
 		if !retryBackoff.Sleep(ctx, failures) {
 			return
 		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.sawLoss = true
+	f.rebuilt[route.Shard] = true
 	for _, s := range f.table.Find(keys.Set{route.Range}, nil) {
 		if s.State() < queued && s.route.Version > route.Version {
 			s.route = tikv.Route{Range: s.Span()}

@@ -34,10 +34,10 @@ func TestOutdatedRouteIsALossOnlyIfALeaderServesIt(t *testing.T) {
 				r.startLive(old, right)
 				catalogUp, failed := make(chan struct{}), make(chan keys.Range, 1)
 				r.store = answeringStore{r.store, test.refusal}
-				r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
+				r.lost = func(_ context.Context, lost tikv.Route, _ uint64) error {
 					select {
 					case <-catalogUp:
-						failed <- lost
+						failed <- lost.Range
 						return nil
 					default:
 						return errors.New("etcd is away")
@@ -68,21 +68,15 @@ func TestOutdatedRouteIsALossOnlyIfALeaderServesIt(t *testing.T) {
 }
 
 func TestShardThatWasRebuiltWhileNobodyFollowedItIsALoss(t *testing.T) {
-	var split keys.Set
-	withRig(t, plentyOfMemory, func(r *rig) {
-		r.startLive(route(1, 7, 1, "a", "m"), route(2, 1, 1, "m", "q"))
-		split = r.TakeSplit()
-	})
 	withRig(t, plentyOfMemory, func(r *rig) {
 		var failed []keys.Range
 		r.store = answeringStore{r.store, nil}
-		r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
-			failed = append(failed, lost)
-			r.SetSplit(split.Subtract(keys.Set{lost}))
+		r.lost = func(_ context.Context, lost tikv.Route, _ uint64) error {
+			failed = append(failed, lost.Range)
 			return nil
 		}
 		go r.detectLoss(r.t.Context())
-		r.SetSplit(split)
+		r.SetOldShards(8)
 		r.start(route(9, 1, 2, "a", "m"), route(2, 1, 1, "m", "q"))
 		r.wantRegistrations(1, "2 from 100")
 		r.wantRegistrations(2)
@@ -99,12 +93,13 @@ func TestShardThatWasRebuiltWhileNobodyFollowedItIsALoss(t *testing.T) {
 func TestEmptyShardsAreLossesThoughTheyAreSoonMergedAway(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		old := []tikv.Route{route(1, 7, 1, "a", "c"), route(2, 7, 1, "c", "e"), route(3, 7, 1, "e", "g")}
+		r.SetOldShards(9)
 		r.startLive(old...)
 		failed := make(chan keys.Range, 2*len(old))
 		r.store = answeringStore{r.store, nil}
-		r.lost = func(_ context.Context, lost keys.Range, _ uint64, _ string) error {
+		r.lost = func(_ context.Context, lost tikv.Route, _ uint64) error {
 			time.Sleep(100 * time.Millisecond)
-			failed <- lost
+			failed <- lost.Range
 			return nil
 		}
 		go r.detectLoss(r.t.Context())

@@ -72,8 +72,8 @@ func TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted(t *testing.T) {
 		n := &silentNode{rig: r}
 		r.resolve(r.Now(), left, right)
 		var stages []string
-		stream := new(pingedStream)
-		r.nodes[1].conn = stream
+		stream, losses := new(pingedStream), 0
+		r.nodes[1].conn, r.onNodeLost = stream, func() { losses++ }
 		for r.nodes[1].state == nodeUp {
 			stream.unanswered += tickInterval
 			listed, heldBy := r.UnheardNodes(set("a", "q"))
@@ -83,10 +83,13 @@ func TestAQuietNodeIsListedAndThenNamedBeforeItIsDoubted(t *testing.T) {
 		if want := []string{"[] 0", "[1] 0", "[1] 1"}; !slices.Equal(slices.Compact(stages), want) {
 			r.t.Fatalf("until the node was doubted, probes were told %q, want %q", slices.Compact(stages), want)
 		}
+		if losses != 1 || r.LostNodes() != 1 {
+			r.t.Fatalf("it announced %d losses, and counts %d", losses, r.LostNodes())
+		}
 		stream.unanswered = 0
 		r.resolve(r.Now(), left, right)
 		n.ticks(1)
-		if listed, heldBy := r.UnheardNodes(set("a", "q")); len(listed) > 0 || heldBy != 0 {
+		if listed, heldBy := r.UnheardNodes(set("a", "q")); len(listed) > 0 || heldBy != 0 || r.LostNodes() > 0 {
 			r.t.Fatalf("once it is heard again, %v are listed and %d is named", listed, heldBy)
 		}
 	})
@@ -142,6 +145,7 @@ func withSilentNode(t *testing.T, shards int, test func(*silentNode)) {
 func (n *silentNode) ticks(count int) {
 	for ; count > 0 && n.cause == nil; count-- {
 		n.nodes[1].check(true, n.tick%ticksPerSweep == 0)
+		n.countLostNodes()
 		n.tick++
 		n.pass(tickInterval)
 		n.routerTurn(tikv.MaxLookup)

@@ -53,20 +53,38 @@ func (f *Feed) Unheard() (count int) {
 	return count
 }
 
+// LostNodes counts the storage nodes that were unheard or muted at the last tick. It takes no lock.
+func (f *Feed) LostNodes() int { return int(f.lostNodes.Load()) }
+
+func (f *Feed) countLostNodes() {
+	f.mu.Lock()
+	count := int32(len(f.lostNodesLocked()))
+	f.mu.Unlock()
+	if count > f.lostNodes.Swap(count) && f.onNodeLost != nil {
+		f.onNodeLost()
+	}
+}
+
+func (f *Feed) lostNodesLocked() (lost []uint64) {
+	for _, n := range f.nodeList {
+		if n.unheardLocked() || n.muted.Load() {
+			lost = append(lost, n.id)
+		}
+	}
+	return lost
+}
+
 // UnheardNodes lists the storage nodes that the feed cannot vouch for, and names one that it has lost and that leads some of set.
 // The first takes less silence than the second, so a node that stops is listed everywhere by the time that it is named anywhere.
 func (f *Feed) UnheardNodes(set keys.Set) (all []uint64, heldBy uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var lost []uint64
 	for _, n := range f.nodeList {
 		if n.state != nodeUp || n.late.Load() {
 			all = append(all, n.id)
 		}
-		if n.unheardLocked() || n.muted.Load() {
-			lost = append(lost, n.id)
-		}
 	}
+	lost := f.lostNodesLocked()
 	if len(lost) == 0 {
 		return all, 0
 	}

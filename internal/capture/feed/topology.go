@@ -151,7 +151,7 @@ func (f *Feed) adoptLocked(route tikv.Route) *shard {
 	overlapped := f.table.Find(keys.Set{route.Range}, nil)
 	wanted := false
 	for _, s := range overlapped {
-		if s.route.Version > route.Version || route.Version == 1 && f.split.Overlaps(s.Span().Intersect(route.Range)) {
+		if s.route.Version > route.Version || s.State() != unfollowed && f.isNewlyRebuiltLocked(route) {
 			f.suspectLossLocked(s, route)
 			return nil
 		}
@@ -172,7 +172,6 @@ func (f *Feed) adoptLocked(route tikv.Route) *shard {
 	}
 	s := f.mergeLocked(f.isolateLocked(route.Range, overlapped))
 	s.route = route
-	f.noteVersionLocked(route)
 	s.SetState(lookingUp)
 	return s
 }

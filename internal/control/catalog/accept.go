@@ -75,6 +75,9 @@ func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
 	if a.env.Now, err = c.Now(ctx); err != nil {
 		return err
 	}
+	if a.env.LastShardID, err = c.lastShardID(ctx); err != nil {
+		return err
+	}
 	a.env.MaxAge, a.env.Definitions = c.pd.Holds.MaxAge(), c.definitions()
 	switch a.draft, err = a.command.Plan(ctx, a.before, a.env); {
 	case err != nil || a.draft == nil:

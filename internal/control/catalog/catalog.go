@@ -93,8 +93,8 @@ type Config struct {
 	OlderPullers func(context.Context) ([]string, error)
 	// Definitions need the catalog, and so come later. A process that neither seeks subscriptions nor opens streams has none.
 	Definitions func() Definitions
-	// Splits is like Definitions.
-	Splits func() Splits
+	// Shards, if set, lets an unsafe recovery be noticed afterwards.
+	Shards Shards
 	Logger *slog.Logger
 }
 

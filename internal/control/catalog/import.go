@@ -194,11 +194,14 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	placed, _ := c.placedHold()
 	export.Holds, export.CatalogId = backend.TermsOf(placed), c.Owner.ID()
 	page, more := c.Page(after)
-	splitKeys := c.surveySplits(ctx, page)
+	lastOldShard, _, err := c.storedOldShard(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, listed := range page {
 		if e := c.Lookup(listed.Name); e.Subscription != nil {
-			exported, atStake := exports.Of(e), e.KeysAtStake()
-			exported.SplitKeys = atStake.Outline(splitKeys(e.Subscription).Meeting(atStake.Span())).Proto()
+			exported := exports.Of(e)
+			exported.LastShardId = cmp.Or(exported.LastShardId, lastOldShard)
 			export.Subscriptions = append(export.Subscriptions, exported)
 		}
 	}

@@ -1,14 +1,21 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
-	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
@@ -17,27 +24,116 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// Splits is the record of the keys whose shards are past version 1. Only an unsafe recovery takes a key back there.
-type Splits interface {
-	Known() keys.Set
-	// Unsplit asks the store for the shards at version 1 that overlap set.
-	Unsplit(ctx context.Context, set keys.Set) (keys.Set, error)
+// An unsafe recovery puts an empty shard, at version 1 and with a new id, in the place of a lost one. So each subscription
+// stores the last id as of when its copy began, and such a shard with a later id is its loss, whenever that is found.
+const (
+	// lastOldShardKey stands in for the id of the subscriptions that an earlier release has stored. No other's is lower.
+	lastOldShardKey = "/fairfeed/shards/last-old"
+	// rebuiltPrefix is followed by the id of each shard whose subscriptions have been failed.
+	rebuiltPrefix = "/fairfeed/shards/rebuilt/"
+	// splitsPrefix has pages of the keys that earlier releases have seen past version 1.
+	splitsPrefix = "/fairfeed/splits"
+)
+
+// Shards is tikv.Store.
+type Shards interface {
+	LastShardID(context.Context) (uint64, error)
+	Rebuilt(ctx context.Context, set keys.Set, afterID uint64) (map[uint64]keys.Range, error)
 }
 
-func (c *Catalog) splits() Splits {
-	if c.config.Splits == nil {
-		return nil
+func (c *Catalog) lastShardID(ctx context.Context) (uint64, error) {
+	if c.config.Shards == nil || IsDryRun(ctx) {
+		return 0, nil
 	}
-	return c.config.Splits()
+	id, err := c.config.Shards.LastShardID(ctx)
+	if err != nil {
+		return 0, fail.Unavailable("%v", err)
+	}
+	return id, nil
+}
+
+// storedOldShard returns 0 if that is not chosen yet, or is damaged.
+func (c *Catalog) storedOldShard(ctx context.Context) (id uint64, isChosen bool, _ error) {
+	stored, err := c.etcd.Get(ctx, lastOldShardKey)
+	if err != nil || len(stored.Kvs) == 0 {
+		return 0, false, err
+	}
+	id, _ = strconv.ParseUint(string(stored.Kvs[0].Value), 10, 64)
+	return id, true, nil
+}
+
+// LastOldShard returns an id up to which no shard is any subscription's loss. The first call in a catalog's life chooses it.
+func (c *Catalog) LastOldShard(ctx context.Context) (uint64, error) {
+	for {
+		id, isChosen, err := c.storedOldShard(ctx)
+		if err != nil || isChosen {
+			return id, err
+		}
+		id, err = c.chooseLastOldShard(ctx)
+		if err == nil {
+			_, err = c.etcd.Commit(ctx, backend.Conditions(backend.RevisionIs(lastOldShardKey, 0)), clientv3.OpPut(lastOldShardKey, fmt.Sprint(id)))
+		}
+		if err = fail.UnlessConflict(err); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// chooseLastOldShard stays below any shard that was rebuilt since an earlier release last ran.
+func (c *Catalog) chooseLastOldShard(ctx context.Context) (uint64, error) {
+	lastID, err := c.config.Shards.LastShardID(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var split []keys.Range
+	if _, err := backend.ReadAll(ctx, c.etcd.Get, splitsPrefix, func(kv *mvccpb.KeyValue) error {
+		if page := new(fairfeedv1.Keys); proto.Unmarshal(kv.Value, page) == nil {
+			split = append(split, keys.SetFromProto(page.Ranges)...)
+		}
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	if err := c.Sync(ctx); err != nil {
+		return 0, err
+	}
+	for _, sub := range c.All() { // One may have been created a moment ago.
+		lastID = min(lastID, cmp.Or(sub.Head.LastShardId, lastID))
+	}
+	rebuilt, err := c.config.Shards.Rebuilt(ctx, keys.NewSet(split...), 0)
+	for id := range rebuilt {
+		lastID = min(lastID, id-1)
+	}
+	return lastID, err
+}
+
+// FailRebuilt is FailLost for a shard at version 1. It judges each shard once, since a subscription may later come to its keys.
+func (c *Catalog) FailRebuilt(ctx context.Context, lost keys.Range, shardID uint64, reason string) error {
+	key := fmt.Sprint(rebuiltPrefix, shardID)
+	if judged, err := c.etcd.Get(ctx, key); err != nil || len(judged.Kvs) > 0 {
+		return err
+	}
+	if err := c.failLost(ctx, lost, reason, func(sub *Subscription) bool {
+		e := c.Lookup(sub.Name)
+		return sub.Head.LastShardId < shardID && (e.Subscription == nil || c.mayHaveHad(ctx, e, keys.Set{lost}))
+	}); err != nil {
+		return err
+	}
+	_, err := c.etcd.Commit(ctx, nil, clientv3.OpPut(key, ""))
+	return err
 }
 
 // FailLost fails the subscriptions that follow keys whose data the store has lost, and ends their
 // streams with reason. Only a seek clears that. It spares those created or sought after noticedTS, so it may be repeated.
 func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
-	affected := func(sub *Subscription) bool {
-		beganLater := sub.PlacedTS() > noticedTS && sub.PlacedTS() != sub.ImportTS()
-		return !sub.Lost && !beganLater && sub.KeysAtStake().Overlaps(lost)
-	}
+	return c.failLost(ctx, lost, reason, func(sub *Subscription) bool {
+		return sub.PlacedTS() <= noticedTS || sub.PlacedTS() == sub.ImportTS()
+	})
+}
+
+func (c *Catalog) failLost(ctx context.Context, lost keys.Range, reason string, isExposed func(*Subscription) bool) error {
+	c.logger.Error("the store has lost a shard", "range", lost)
+	affected := func(sub *Subscription) bool { return !sub.Lost && sub.KeysAtStake().Overlaps(lost) && isExposed(sub) }
 	if err := c.Sync(ctx); err != nil {
 		return err
 	}
@@ -68,46 +164,32 @@ func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint6
 	})
 }
 
-// surveySplits returns a function that covers a subscription's keys whose shards are past version 1.
-// The record has only those that are followed, and a DDL may give the subscription's tables any others.
-func (c *Catalog) surveySplits(ctx context.Context, subs []*Subscription) func(*Subscription) keys.Set {
-	splits := c.splits()
-	if splits == nil {
-		return func(*Subscription) keys.Set { return nil }
-	}
-	var others keys.Set
-	known := splits.Known()
-	if i := slices.IndexFunc(subs, func(sub *Subscription) bool { return len(sub.Tables) > 0 }); i >= 0 {
-		others = subs[i].KeysAtStake().Subtract(known) // They all have the same.
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	unsplit, err := splits.Unsplit(ctx, others)
-	surveyed := known.Union(others.Subtract(unsplit))
-	return func(sub *Subscription) keys.Set {
-		switch {
-		case err == nil:
-			return surveyed
-		// The store is away, or large. It began as one shard, so its other keys are taken to be like those that are followed.
-		case len(sub.Tables) > 0 && len(known) > 0 && c.definitions() != nil && len(c.definitions().Narrow(sub).Ranges.Subtract(known)) == 0:
-			return known.Union(sub.Ranges)
-		}
-		return known
-	}
-}
-
 // findRebuilt looks for the losses that no puller could notice, since the subscription was in no catalog.
 func (c *Catalog) findRebuilt(ctx context.Context, all []*restoring) error {
-	splits := c.splits()
-	if splits == nil {
+	if c.config.Shards == nil || len(all) == 0 {
 		return nil
 	}
-	rebuilt, err := splits.Unsplit(ctx, keys.NewSet(slices.Concat(convert.Each(all, func(in *restoring) keys.Set { return in.Split })...)...))
+	lastID, err := c.lastShardID(ctx)
+	if err != nil {
+		return err
+	}
+	var exposed []keys.Range
+	afterID := uint64(math.MaxUint64)
+	for _, in := range all {
+		exposed, afterID = append(exposed, in.Exposed...), min(afterID, in.Exported.Head.LastShardId)
+	}
+	rebuilt, err := c.config.Shards.Rebuilt(ctx, keys.NewSet(exposed...), afterID)
 	if err != nil {
 		return fail.Unavailable("%v", err)
 	}
 	return backend.ForEach(ctx, all, func(ctx context.Context, in *restoring) error {
-		in.IsRebuilt = slices.ContainsFunc(in.Split, rebuilt.Overlaps) && c.mayHaveHad(ctx, in.Exported, in.Split.Intersect(rebuilt))
+		var lost []keys.Range
+		for id, span := range rebuilt {
+			if id > in.Exported.Head.LastShardId && in.Exposed.Overlaps(span) {
+				lost = append(lost, span)
+			}
+		}
+		in.NoteShards(lastID, len(lost) > 0 && c.mayHaveHad(ctx, in.Exported, in.Exposed.Intersect(keys.NewSet(lost...))))
 		return nil
 	})
 }

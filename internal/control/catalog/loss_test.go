@@ -3,9 +3,12 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
@@ -99,46 +102,114 @@ func TestOnlyASeekAnswersALossThatHasBeenNoticed(t *testing.T) {
 	}
 }
 
-// splitStore has been followed in some keys, and has others at version 1.
-type splitStore struct {
-	followed, unsplit keys.Set
-	err               error
+// fakeShards has the keys of its shards at version 1, by id.
+type fakeShards struct {
+	lastID  uint64
+	unsplit map[uint64]keys.Range
+	err     error
 }
 
-func (s *splitStore) Known() keys.Set { return s.followed }
-
-func (s *splitStore) Unsplit(_ context.Context, set keys.Set) (keys.Set, error) {
-	return s.unsplit.Intersect(set), s.err
+func (s *fakeShards) rebuild(span keys.Range) uint64 {
+	s.lastID++
+	s.unsplit[s.lastID] = span
+	return s.lastID
 }
 
-func TestAnImportNoticesTheLostShardOfATableThatIsNewerThanItsExport(t *testing.T) {
-	older, newer, others := keys.Set{row.Range(changedID)}, keys.Set{row.Range(addedID)}, keys.Set{row.Range(skippedID)}
+func (s *fakeShards) LastShardID(context.Context) (uint64, error) {
+	s.lastID++
+	return s.lastID, s.err
+}
+
+func (s *fakeShards) Rebuilt(_ context.Context, set keys.Set, afterID uint64) (map[uint64]keys.Range, error) {
+	found := maps.Clone(s.unsplit)
+	maps.DeleteFunc(found, func(id uint64, span keys.Range) bool { return id <= afterID || !set.Overlaps(span) })
+	return found, s.err
+}
+
+func newShardsWorld(t *testing.T, definitionsErr error) (*world, *fakeShards) {
+	w, shards := newWorld(t), &fakeShards{unsplit: map[uint64]keys.Range{}}
+	return w.start(w.etcd, Config{Shards: shards, Definitions: func() Definitions { return &fakeDefinitions{err: definitionsErr} }}), shards
+}
+
+func TestARebuiltShardFailsTheSubscriptionsThatMayHaveHadItsRows(t *testing.T) {
 	away := errors.New("PD is away")
 	for name, c := range map[string]struct {
-		atExport       splitStore
-		unsplit        keys.Set
+		lost           keys.Range
+		isOlder        bool
 		definitionsErr error
 		fails          bool
 	}{
-		"a newer table":                      {splitStore{followed: older}, newer, nil, true},
-		"nothing was followed":               {splitStore{}, newer, nil, true},
-		"it was at version 1 all along":      {splitStore{followed: older, unsplit: newer}, newer, nil, false},
-		"the definitions":                    {splitStore{followed: older}, keys.Set{schema.Keys}, nil, true},
-		"somebody else's table":              {splitStore{followed: older.Union(others)}, others, nil, false},
-		"nobody knows whose table":           {splitStore{followed: older}, others, away, true},
-		"an export without the store":        {splitStore{followed: older, err: away}, newer, nil, true},
-		"one where not all shards are split": {splitStore{followed: others, err: away}, newer, nil, false},
+		"its table":                     {row.Range(changedID), false, nil, true},
+		"a newer table":                 {row.Range(addedID), false, nil, true},
+		"it was at version 1 all along": {row.Range(addedID), true, nil, false},
+		"the definitions":               {schema.Keys, false, nil, true},
+		"somebody else's table":         {row.Range(skippedID), false, nil, false},
+		"nobody knows whose table":      {row.Range(skippedID), false, away, true},
+	} {
+		for _, finder := range []string{"a puller", "an import"} {
+			t.Run(name+", found by "+finder, func(t *testing.T) {
+				w, shards := newShardsWorld(t, c.definitionsErr)
+				var id uint64
+				if c.isOlder {
+					id = shards.rebuild(c.lost)
+				}
+				must(w.Create(w.ctx, must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.*"}})), admission.Census{}))
+				shards.err = away // An export needs no store.
+				export := must(w.Export(w.ctx))
+				if shards.err = nil; !c.isOlder {
+					id = shards.rebuild(c.lost)
+				}
+				if finder == "an import" {
+					w.reimport(export)
+				}
+				if finder == "a puller" || !c.fails {
+					check(t, w.FailRebuilt(w.ctx, c.lost, id, "the store lost it"))
+				}
+				if failed := w.Cached("orders").Lost; failed != c.fails {
+					t.Errorf("that it has failed is %t", failed)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyASnapshotAnswersALossThatNobodyHasNoticed(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*world)
+		fails     bool
+	}{
+		"a change":               {func(w *world) { w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}}) }, true},
+		"a seek":                 {func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, false, admission.Census{})) }, true},
+		"a seek with a snapshot": {func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{})) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, store := newWorld(t), &c.atExport
-			w = w.start(w.etcd, Config{Splits: func() Splits { return store }, Definitions: func() Definitions { return &fakeDefinitions{err: c.definitionsErr} }})
-			must(w.Create(w.ctx, must(subscription.ParseSpec(&fairfeedv1.SubscriptionSpec{Name: "orders", Tables: []string{"shop.*"}})), admission.Census{}))
-			export := must(w.Export(w.ctx))
-			store = &splitStore{unsplit: c.unsplit}
-			if failed := w.reimport(export).Lost; failed != c.fails {
+			w, shards := newShardsWorld(t, nil)
+			w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+			id := shards.rebuild(span("m", "n"))
+			c.meanwhile(w)
+			check(t, w.FailRebuilt(w.ctx, span("m", "n"), id, "the store lost m"))
+			if failed := w.Cached("orders").Lost; failed != c.fails {
 				t.Errorf("that it has failed is %t", failed)
 			}
 		})
+	}
+}
+
+func TestTheLastReleasesRecordsStillTellOfALoss(t *testing.T) {
+	w, split := newWorld(t), keys.Set{span("a", "p")}.Proto()
+	w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "z"))
+	export := must(w.Export(w.ctx))
+	export.Subscriptions[0].SplitKeys = split
+	must(w.etcd.Put(w.ctx, splitsPrefix, string(must(proto.Marshal(&fairfeedv1.Keys{Ranges: split})))))
+	shards := &fakeShards{unsplit: map[uint64]keys.Range{}}
+	accepted := shards.rebuild(span("x", "y"))
+	w = w.start(w.etcd, Config{Shards: shards})
+	lost := shards.rebuild(span("m", "n"))
+	if id := must(w.LastOldShard(w.ctx)); id < accepted || id >= lost {
+		t.Errorf("the shards up to %d are old, where %d is and %d is not", id, accepted, lost)
+	}
+	if !w.reimport(export).Lost {
+		t.Error("its export goes on")
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 )
 
-// coordinator writes the layout while its member is the oldest one serving.
+// coordinator writes the layout while its member is the oldest one serving that does not stand aside.
 // It lives for one session. All it remembers is how long it has waited for
 // things, so a successor loses only time.
 type coordinator struct {
@@ -70,7 +70,8 @@ func (c *coordinator) run(ctx context.Context) {
 
 func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 	c.observe(snap)
-	if serving := snap.view.Serving(); snap.selfRevision == 0 || len(serving) == 0 || serving[0] != c.cfg.Self {
+	serving := snap.view.Serving()
+	if serving = append(layout.Except(serving, snap.view.Aside()), serving...); snap.selfRevision == 0 || len(serving) == 0 || serving[0] != c.cfg.Self {
 		return nil
 	}
 	if snap.unreadable != nil {
@@ -81,7 +82,10 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 	if p.next.plan == nil {
 		return nil
 	}
-	p.next.plan = p.roster.Zones.Separate(p.next.plan, layout.Except(p.next.seats, slices.Collect(maps.Keys(c.absentSince))))
+	present := layout.Except(p.next.seats, slices.Collect(maps.Keys(c.absentSince)))
+	for _, heirs := range [][]string{p.next.shares.Heirs(present), present} { // A slow heir is better than one in the same zone.
+		p.next.plan = p.roster.Zones.Separate(p.next.plan, heirs)
+	}
 	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(successor, owner, key string) bool {
 		return p.next.plan.Equal(p.state.plan) && !c.cfg.Health(successor).SlowBeside(c.cfg.Health(owner)) &&
 			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion()) &&

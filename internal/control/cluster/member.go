@@ -1,7 +1,7 @@
 // Package cluster keeps the list of pullers and the layout of slices in etcd.
 //
 // Every member holds a lease and caches what it watches. The oldest serving
-// member also coordinates: it asks the others how they are doing, lets package
+// member that is not slow also coordinates: it asks the others how they are doing, lets package
 // layout decide, and writes the result with a compare-and-swap. A layout only
 // says who does the work, so a stale view costs effort and never correctness.
 package cluster
@@ -91,7 +91,7 @@ type Member struct {
 	lease      clientv3.LeaseID
 	defendedAt int64 // the revision at which another process was last found in this one's place
 
-	draining atomic.Bool
+	draining, slow atomic.Bool
 	// recordChanged is raised when this member's record in etcd must be written again.
 	recordChanged wait.Signal
 

@@ -347,3 +347,31 @@ func TestHeirsAreInAnotherZone(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowPullerStandsAsideUnlessAllAreSlow(t *testing.T) {
+	f := newFixture(t)
+	all := f.startSettled(2)
+	bothHave := func(aside ...string) func() bool {
+		return func() bool {
+			return slices.Equal(all[0].View().Aside(), aside) && slices.Equal(all[1].View().Aside(), aside)
+		}
+	}
+	all[0].SetSlow(true)
+	f.await("both to hear of it", bothHave(all[0].addr))
+	all[1].SetSlow(true)
+	f.await("both to have shares", bothHave())
+}
+
+func TestASlowPullerLeavesTheLayoutToTheNextOldest(t *testing.T) {
+	f := newFixture(t)
+	all := f.startSettled(2)
+	all[0].SetSlow(true)
+	f.await("both to hear of it", func() bool { return all[0].View().Aside() != nil && all[1].View().Aside() != nil })
+	for i, p := range all {
+		snap := *p.snapshot()
+		snap.unreadable = errDamagedLayout // Only a coordinator minds.
+		if coordinates := newCoordinator(p.Member).coordinate(t.Context(), &snap) != nil; coordinates != (i == 1) {
+			t.Errorf("puller %d coordinates: %t", i, coordinates)
+		}
+	}
+}

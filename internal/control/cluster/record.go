@@ -25,6 +25,7 @@ type memberRecord struct {
 	Format      int    `json:"format"`
 	Version     string `json:"version"`
 	Draining    bool   `json:"draining,omitempty"`
+	Slow        bool   `json:"slow,omitempty"`
 	Protocol    int    `json:"protocol,omitempty"`
 	MemoryLimit int64  `json:"memory_limit,omitempty"`
 	Zone        string `json:"zone,omitempty"`
@@ -34,7 +35,7 @@ type memberRecord struct {
 }
 
 func (r memberRecord) info(address string) Info {
-	return Info{Address: address, Version: r.Version, Draining: r.Draining, Protocol: r.Protocol, MemoryLimit: r.MemoryLimit, Zone: r.Zone}
+	return Info{Address: address, Version: r.Version, Draining: r.Draining, Slow: r.Slow, Protocol: r.Protocol, MemoryLimit: r.MemoryLimit, Zone: r.Zone}
 }
 
 // state is what one coordinator leaves to the next.

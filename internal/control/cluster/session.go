@@ -92,7 +92,7 @@ func (m *Member) record() memberRecord {
 	defer m.mu.Unlock()
 	return memberRecord{
 		Format: format, Version: m.cfg.Version, Draining: m.draining.Load(), Protocol: version.Protocol, Process: m.process, Evicts: m.mu.evicts,
-		MemoryLimit: m.cfg.MemoryLimit, Zone: m.cfg.Zone,
+		MemoryLimit: m.cfg.MemoryLimit, Zone: m.cfg.Zone, Slow: m.slow.Load(),
 	}
 }
 

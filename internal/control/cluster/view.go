@@ -17,6 +17,8 @@ type Info struct {
 	Address  string
 	Version  string
 	Draining bool
+	// Slow is as it last said by SetSlow.
+	Slow bool
 	// Protocol is its version.Protocol.
 	Protocol int
 	// MemoryLimit is 0 if it gives none.

@@ -126,6 +126,9 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 		}
 		return !stopped
 	})
+	if key := c.pages.postponed; key != "" { // Keys like it are read one after another, each in many calls.
+		c.offerCut(keys.Range{Start: c.pages.request.Span.Start, End: key})
+	}
 	c.pages.whole = stopped
 	return err
 }
@@ -161,14 +164,19 @@ func (c *historyCall) serve(err error) {
 	c.readers = nil
 }
 
+// offerCut lets more slots read what follows the keys that were read. One slot may read a hot shard no faster than it is written.
+// Readers that are cut alike go on sharing.
+func (c *historyCall) offerCut(read keys.Range) {
+	for i := 0; i < len(c.readers) && !c.request.Route.Fragile(); i++ {
+		c.readers[i].task.cutAfter = read
+	}
+}
+
 // pauseAt serves the keys before key, and reports whether any reader has then come back for more. The store
 // does not page a catch-up, so one that ends wastes the megabytes on their way, and the next must be set up again.
 func (c *historyCall) pauseAt(key string) bool {
-	// One slot may read a hot shard no faster than it is written. Readers that are cut alike go on sharing.
-	if flowed := time.Since(c.flowing); flowed > cutFlow && c.firstKey != "" && c.opener.slotWait < flowed && !c.request.Route.Fragile() {
-		for _, r := range c.readers {
-			r.task.cutAfter = keys.Range{Start: c.firstKey, End: key}
-		}
+	if flowed := time.Since(c.flowing); flowed > cutFlow && c.firstKey != "" && c.opener.slotWait < flowed {
+		c.offerCut(keys.Range{Start: c.firstKey, End: key})
 		c.firstKey = ""
 	}
 	if time.Since(c.flowing) > maxFlow {

@@ -33,6 +33,8 @@ type historyPages struct {
 	// upTo is as far as any reader wants a key. whole says that the catch-up was stopped, and its later errors spoil nothing.
 	upTo  uint64
 	whole bool
+	// postponed is the key that was left for reads of its own, if any.
+	postponed string
 }
 
 // newHistoryPages may take the memory of all readers.
@@ -147,7 +149,7 @@ func (p *historyPages) endKey() {
 
 // postponeKey ends the read before a key with a long history. It adds an empty page of that key, which makes the task read the key alone next.
 func (p *historyPages) postponeKey() {
-	p.newer, p.oldest, p.starts = nil, p.oldest[:0], nil
+	p.newer, p.oldest, p.starts, p.postponed = nil, p.oldest[:0], nil, string(p.key)
 	p.endPage(string(p.key))
 	p.left.End = p.left.Start
 	p.pages = append(p.pages, Page{Step: keyStep(p.key, p.request.From)})

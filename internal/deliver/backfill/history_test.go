@@ -155,6 +155,30 @@ func TestALongHistoryOfOneShardIsReadInSeveralSlotsAndOnce(t *testing.T) {
 	})
 }
 
+func (s slowSlots) KeyHistory(ctx context.Context, r tikv.HistoryRequest, cursor *tikv.KeyCursor, maxBytes int, visit func(*tikv.Row)) (uint64, error) {
+	return s.fakeStore.KeyHistory(ctx, r, cursor, maxBytes, func(row *tikv.Row) {
+		time.Sleep(slowRow)
+		visit(row)
+	})
+}
+
+// No catch-up gets past its first key, so none ever pauses.
+func TestAShardOfManyHotKeysIsReadInSeveralSlots(t *testing.T) {
+	const hotKeys, versions = 40, 100
+	store := newFakeStore(1, 2)
+	store.valueBytes, store.versions = func(int) int { return 64 << 10 }, func(int) int { return versions }
+	run(t, store, func(f *fixture) {
+		f.Store = slowSlots{store}
+		request, began := history(keyRange(0, hotKeys)), time.Now()
+		request.TS = snapshotTS + versions
+		request.history.Resolved = func() uint64 { return request.TS }
+		f.read(request)
+		if took := time.Since(began); took > hotKeys*versions*slowRow {
+			t.Errorf("it took %v, and one slot takes %v to read each change once", took, hotKeys*versions*slowRow)
+		}
+	})
+}
+
 // timedStore notes the longest that a catch-up has kept its slot.
 type timedStore struct {
 	*fakeStore

@@ -47,8 +47,8 @@ func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
 		return ended
 	}
 	guest, _ := read(false), read(true)
-	if f.SendBack(); f.Legs() != 2 {
-		t.Fatalf("a fresh heir kept %d legs", f.Legs())
+	if f.SendBack(); f.Readers() != 2 {
+		t.Fatalf("a fresh heir kept %d legs", f.Readers())
 	}
 	late.Store(true)
 	f.SendBack()
@@ -57,8 +57,8 @@ func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
 	_, err := f.Probe(t.Context(), leg(false))
 	catalogtest.WantError(t, err, codes.Unavailable, "go to the owner")
 	catalogtest.Must(f.Probe(t.Context(), leg(true)))
-	if read(true); f.Legs() != 2 {
-		t.Errorf("of the two legs that insist, %d are open", f.Legs())
+	if read(true); f.Readers() != 2 {
+		t.Errorf("of the two legs that insist, %d are open", f.Readers())
 	}
 }
 
@@ -96,6 +96,9 @@ func TestAFormerOwnerFollowsTheKeysOfAHeldReaderWhileItProbes(t *testing.T) {
 			time.Sleep(heldFor * 2 / 3)
 			if followed.Retain(nil); held != (len(followed.Unfollowed(subscribed)) == 0) {
 				t.Fatalf("after a probe with held=%v, it has let go of %v", held, followed.Unfollowed(subscribed))
+			}
+			if held != (s.Readers() > 0) {
+				t.Fatalf("after a probe with held=%v, a drain would wait for %d readers", held, s.Readers())
 			}
 		}
 	})

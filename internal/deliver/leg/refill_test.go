@@ -78,6 +78,25 @@ func (r *reader) liveOnce(ctx context.Context, t *testing.T, session uint64) {
 	}
 }
 
+// A piece that is ahead of its stream gives its leg up. Its next leg remembers, and would get key order.
+func TestAStreamThatLeftARefillGoesOnWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		r := &reader{model: m, service: service, session: 1, ts: now()}
+		time.Sleep(2 * time.Minute)
+		end := now()
+		r.readUntil(t, tso.Add(r.ts, 30*time.Second))
+		r.ahead.Raise(keys.Everything, r.ts)
+		r.readUntil(t, end)
+		m.locked(func() {
+			if m.fetches["a"] != 1 {
+				t.Errorf("the debt was read %d times", m.fetches["a"])
+			}
+		})
+		time.Sleep(time.Minute) // for its refill to end
+	})
+}
+
 // lagOfRestarter returns how far behind a consumer is after three minutes, in which it crashes whenever it has read so
 // many changes. It began two minutes behind. The disk holds about a second, and a read of the debt takes 1.4 s.
 func lagOfRestarter(t *testing.T, life int) time.Duration {

@@ -184,7 +184,7 @@ func TestARelayIsNotCountedAsALeg(t *testing.T) {
 	f := newFixture(t)
 	_, leave := f.Relay(t.Context(), f.open(new(fairfeedv1.SubscribeRequest)).Reader)
 	defer leave()
-	if legs := f.Legs(); legs != 0 {
+	if legs := f.Readers(); legs != 0 {
 		t.Errorf("%d legs are open, want none", legs)
 	}
 }

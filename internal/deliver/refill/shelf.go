@@ -160,6 +160,14 @@ func (s *Shelf) Claim(reader Reader, order Order) *Refill {
 	return c.refill
 }
 
+// Has reports whether a refill has read the start of order, or is reading it.
+func (s *Shelf) Has(order Order) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.servingLocked(order)
+	return r != nil && !r.Overflowed()
+}
+
 func (s *Shelf) servingLocked(order Order) *Refill {
 	if i := slices.IndexFunc(s.refills, func(r *Refill) bool { return r.claims > 0 && r.serves(order) }); i >= 0 {
 		return s.refills[i]

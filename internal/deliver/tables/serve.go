@@ -68,6 +68,14 @@ func (s *Service) Count(sub *catalog.Subscription) (tables int, known bool) {
 	return 0, false
 }
 
+// Latest returns the tables that Count counts.
+func (s *Service) Latest(sub *catalog.Subscription) []*schema.Definition {
+	if k := s.furthest(); k != nil {
+		return k.selection(sub.Tables).at(k.history.To)
+	}
+	return nil
+}
+
 // Narrow returns sub with only the keys that its tables are known to have now. That serves for statuses and for planning.
 func (s *Service) Narrow(sub *catalog.Subscription) *catalog.Subscription {
 	if len(sub.Tables) == 0 {

@@ -43,6 +43,9 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 		out.AwaitsImport, out.WatermarkTs = true, 0
 		out.StateReason = join(out.StateReason, "this puller has yet to read TiDB's definitions, which tell whether an import is running")
 	}
+	if req.WithTables && len(sub.Tables) > 0 {
+		s.addTableNames(out, sub)
+	}
 	if cached {
 		out.EtcdError = cmp.Or(out.EtcdError, "etcd did not answer in time") + "; this answer is from the puller's cache, and may be old"
 	}

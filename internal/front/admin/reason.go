@@ -21,11 +21,11 @@ func (o *observation) runningReason() string {
 		unacknowledged = max(unacknowledged, o.unacknowledged(part), o.consumerDelay(part))
 	}
 	if unacknowledged > monitor.PromisedLag && unacknowledged <= o.flushInterval {
-		return fmt.Sprintf("waiting for the sink's next flush, which comes every %s", o.flushInterval)
+		return fmt.Sprintf("%s, which comes every %s", monitor.AwaitsFlush, o.flushInterval)
 	}
 	// So short a delay may be the network's, so nobody is blamed for it.
 	if unacknowledged > monitor.PromisedLag {
-		return fmt.Sprintf("waiting for an acknowledgement of the last %s that were sent", unacknowledged.Round(time.Second))
+		return fmt.Sprintf("%s of the last %s that were sent", monitor.AwaitsAck, unacknowledged.Round(time.Second))
 	}
 	watermark := o.watermark()
 	if watermark == 0 || o.unreached() {
@@ -34,7 +34,7 @@ func (o *observation) runningReason() string {
 	if unsent := tso.Sub(o.resolved, watermark); unsent > HeldAfter {
 		return fmt.Sprintf("sending the last %s of changes, which the pullers already have", unsent.Round(time.Second))
 	}
-	return "waiting for the store's next resolved timestamp"
+	return monitor.AwaitsRound
 }
 
 // consumerReason names the parts that have no consumer, or a stalled one.

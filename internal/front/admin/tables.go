@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -26,6 +27,7 @@ type Tables interface {
 	Databases(ctx context.Context, ts uint64) ([]string, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
 	Count(sub *catalog.Subscription) (tables int, known bool)
+	Latest(sub *catalog.Subscription) []*schema.Definition
 	Imports(sub *catalog.Subscription) (awaited string, tasks []string)
 	AwaitImports(ctx context.Context, ts, askedTS uint64) error
 	LastImportEnd(sub *catalog.Subscription, after uint64) uint64
@@ -81,6 +83,28 @@ func (s *Service) tableCount(sub *catalog.Subscription) *uint32 {
 		return new(uint32(count))
 	}
 	return nil
+}
+
+const maxTableNames = 100
+
+// addTableNames names a subscription's tables, and those in each of its slowest shards.
+func (s *Service) addTableNames(out *fairfeedv1.Subscription, sub *catalog.Subscription) {
+	var names []string
+	inShards := make([][]string, len(out.SlowestShards))
+	for _, table := range s.cfg.Tables.Latest(sub) {
+		name, rows := table.Database+"."+table.Name, row.Ranges(schema.PhysicalIDs(table.Table))
+		names = append(names, name)
+		for i, shard := range out.SlowestShards {
+			if rows.Overlaps(keys.FromProto(shard.Range)) {
+				inShards[i] = append(inShards[i], name)
+			}
+		}
+	}
+	slices.Sort(names)
+	out.TableNames = names[:min(len(names), maxTableNames)]
+	for i, shard := range out.SlowestShards {
+		shard.Tables = monitor.Some(inShards[i])
+	}
 }
 
 // knowsImports reports whether this puller can tell if an import holds sub. It waits for that while ctx lasts, unless a scan is owed anyway.

@@ -168,6 +168,21 @@ func (c *conn) endStreams(cause error) {
 	}
 }
 
+type connKey struct{}
+
+// Reset ends the connection of the call that ctx belongs to, and its streams with cause. What it has yet to send is dropped.
+func Reset(ctx context.Context, cause error) {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok {
+		return
+	}
+	c.endStreams(cause)
+	if tcp, ok := c.Conn.(interface{ SetLinger(int) error }); ok {
+		_ = tcp.SetLinger(0) // It fails only once the connection is closed.
+	}
+	_ = c.Close()
+}
+
 func (c *conn) Close() error {
 	c.guard.mu.Lock()
 	delete(c.guard.conns, c.id)

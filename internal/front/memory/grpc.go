@@ -188,6 +188,7 @@ func (g *Guard) newCall(ctx context.Context) (_ *call, leave func(), _ error) {
 	} else { // The puller finds a stream's socket by its peer, to learn whether the path to it is short.
 		c.ctx = peer.NewContext(c.ctx, &peer.Peer{Addr: c.conn.RemoteAddr()})
 	}
+	c.ctx = context.WithValue(c.ctx, connKey{}, c.conn)
 	authorization := append(metadata.ValueFromIncomingContext(ctx, "authorization"), "")[0]
 	var left func()
 	c.caller, left = g.enter(authorization, c.conn)

@@ -34,9 +34,11 @@ var large = &fairfeedv1.SubscribeResponse{Event: &fairfeedv1.SubscribeResponse_H
 	Heartbeat: &fairfeedv1.Heartbeat{WaitingFor: strings.Repeat("x", messageBytes)},
 }}
 
-func (service) Subscribe(_ *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) (err error) {
+func (service) Subscribe(request *fairfeedv1.SubscribeRequest, stream fairfeedv1.Fairfeed_SubscribeServer) (err error) {
 	for i := 0; i < messages && err == nil; i++ {
-		err = stream.Send(large)
+		if err = stream.Send(large); request.Name == "reset" {
+			Reset(stream.Context(), errCrowded)
+		}
 	}
 	return err
 }
@@ -142,6 +144,18 @@ func TestAStalledReaderIsLeftAloneWhileThereIsRoom(t *testing.T) {
 	if err := readAll(stalled, err); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAResetReachesAReaderAheadOfWhatItHasNotRead(t *testing.T) {
+	guard, dial := start(t, heapBytes)
+	stream, err := dial().Subscribe(t.Context(), &fairfeedv1.SubscribeRequest{Name: "reset"})
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("its first read brought %v", err)
+	}
+	guard.others.awaitEmpty()
 }
 
 func TestCallsAreWeighedBeforeTheyAreDecodedOrAnswered(t *testing.T) {

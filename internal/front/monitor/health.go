@@ -30,6 +30,23 @@ func (s Subscription) StateLabel() string {
 	return s.StateName() + ", incomplete"
 }
 
+// These begin the reasons that a healthy stream has between two watermarks.
+const (
+	AwaitsRound = "waiting for the store's next resolved timestamp"
+	AwaitsFlush = "waiting for the sink's next flush"
+	AwaitsAck   = "waiting for an acknowledgement"
+)
+
+// Note returns its reason, without those waits unless it is in trouble.
+func (s Subscription) Note() string {
+	return strings.Join(slices.DeleteFunc(strings.Split(s.GetStateReason(), "; "), func(clause string) bool {
+		return s.Trouble() == "" && (clause == AwaitsRound || strings.HasPrefix(clause, AwaitsFlush) || strings.HasPrefix(clause, AwaitsAck))
+	}), "; ")
+}
+
+// UnlistedTables counts those whose names the status had no room for.
+func (s Subscription) UnlistedTables() int { return int(s.GetTableCount()) - len(s.GetTableNames()) }
+
 // UnlistedLacks counts those for which the status had no room.
 func (s Subscription) UnlistedLacks() int { return int(s.GetLackCount()) - len(s.GetLacks()) }
 

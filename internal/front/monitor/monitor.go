@@ -100,7 +100,7 @@ func (m *Monitor) sample(wantNodeLoad bool) Sample {
 func (m *Monitor) Describe(ctx context.Context, name string, slowest uint32) (*fairfeedv1.Subscription, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return m.api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, Slowest: slowest, WithoutKeys: true})
+	return m.api.DescribeSubscription(ctx, &fairfeedv1.DescribeSubscriptionRequest{Name: name, Slowest: slowest, WithoutKeys: true, WithTables: true})
 }
 
 func (m *Monitor) fetch(wantNodeLoad bool) (*fairfeedv1.ClusterStatus, []*fairfeedv1.Subscription, error) {

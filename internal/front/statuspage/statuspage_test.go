@@ -32,7 +32,8 @@ func (n fakeCluster) ListSubscriptions(context.Context, *fairfeedv1.ListSubscrip
 	for i := range n {
 		list.Subscriptions = append(list.Subscriptions, &fairfeedv1.Subscription{
 			Spec: &fairfeedv1.SubscriptionSpec{Name: fmt.Sprintf("s%04d", i)}, State: fairfeedv1.Subscription_RUNNING,
-			NowTs: now, CheckpointTs: tso.Add(now, -750*time.Millisecond),
+			StateReason: []string{monitor.AwaitsRound, monitor.AwaitsFlush + ", which comes every 1m"}[i%2],
+			NowTs:       now, CheckpointTs: tso.Add(now, -750*time.Millisecond),
 		})
 	}
 	return list, nil
@@ -40,12 +41,15 @@ func (n fakeCluster) ListSubscriptions(context.Context, *fairfeedv1.ListSubscrip
 
 func scanning() *fairfeedv1.Subscription {
 	return &fairfeedv1.Subscription{
-		Spec: &fairfeedv1.SubscriptionSpec{Name: "the-analyst"}, State: fairfeedv1.Subscription_SCANNING, StateReason: markup,
+		Spec:  &fairfeedv1.SubscriptionSpec{Name: "the-analyst", Tables: []string{"shop.*", "!" + markup}},
+		State: fairfeedv1.Subscription_SCANNING, StateReason: markup + "; " + monitor.AwaitsRound + "; and its end",
+		TableCount: new(uint32(102)), TableNames: []string{"shop.orders", markup},
 		NowTs: now, CheckpointTs: tso.Add(now, -5*time.Minute), HoldExpireTime: timestamppb.New(tso.Time(now)), Shards: &fairfeedv1.ShardCounts{Total: 450_000, Live: 449_000},
 		Scan:  &fairfeedv1.ScanStatus{ShardsTotal: 450_000, ShardsDone: 90_000, ShareDone: 0.2, Rows: 9_000_000, RowsEstimate: 45_000_000, SecondsLeftEstimate: 80, Pacing: &fairfeedv1.Pacing{Reason: "node 7 is slow"}},
 		Lacks: []*fairfeedv1.Lack{{Database: "shop", Table: markup, Reason: "it is new", Remedy: "name it"}, {Reason: "a row differs"}}, LackCount: 9,
 		SlowestShards: []*fairfeedv1.ShardStatus{
 			{ShardId: 12345, WaitingFor: "a transaction", Range: &fairfeedv1.KeyRange{Start: []byte("\xff" + markup)}},
+			{ShardId: 12346, Tables: "shop.items", Range: &fairfeedv1.KeyRange{Start: []byte("t\x80")}},
 		},
 	}
 }
@@ -85,6 +89,8 @@ func TestPagesOfALargeCluster(t *testing.T) {
 		{"/?filter=scanning", 200, 1, []string{"the-analyst"}},
 		{"/?filter=incomplete", 200, 1, []string{`troubled">scanning, incomplete`, `Incomplete</dt><dd class="bad">1`}},
 		{"/?subscription=the-analyst", 200, 0, []string{"shop.&lt;img", "it is new", "name it", "a row differs", "And 7 more"}},
+		{"/?filter=analyst", 200, 1, []string{"shop.* and !&lt;img", "(102)", "&gt;; and its end"}},
+		{"/?subscription=the-analyst", 200, 0, []string{"shop.orders", "And 100 more", "shop.items"}},
 		{"/?filter=<img>", 200, 0, []string{"Show all"}},
 		{"/?subscription=the-analyst", 200, 0, []string{"12345", "a transaction", `\xff&lt;img`, "449,000 of 450,000", "held until 2027-01-15"}},
 		{"/?subscription=<img>", 404, 0, []string{"no subscription &lt;img&gt;"}},
@@ -94,6 +100,9 @@ func TestPagesOfALargeCluster(t *testing.T) {
 		body := response.Body.String()
 		if rows := strings.Count(body, `href="?subscription=`); response.Code != c.code || rows != c.rows || strings.Contains(body, "<img") {
 			t.Errorf("%s: status %d, %d rows, or markup in:\n%.500s", c.url, response.Code, rows, body)
+		}
+		if strings.Contains(body, "waiting for") || strings.Contains(body, `t\x80`) {
+			t.Errorf("%s tells of a healthy wait, or has a table's keys", c.url)
 		}
 		for _, want := range c.want {
 			if !strings.Contains(body, want) {

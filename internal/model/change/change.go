@@ -128,7 +128,7 @@ func Cut(encoded []byte, maxChanges, maxBytes int) (head, rest []byte, changes i
 	for cold := len(rest); changes < maxChanges; changes++ {
 		if len(rest) <= cold {
 			cold = max(len(rest)-warmBytes, 0)
-			warm(rest[:len(rest)-cold])
+			Warm(rest[:len(rest)-cold])
 		}
 		body, after := cutField(rest, tagChange)
 		if body == nil || changes > 0 && len(encoded)-len(after) > maxBytes {
@@ -142,10 +142,10 @@ func Cut(encoded []byte, maxChanges, maxBytes int) (head, rest []byte, changes i
 
 const warmBytes, cacheLineBytes = 32 << 10, 64
 
-// warm brings b into the processor's cache, many lines at once. A walk from change to change would wait for each in turn.
+// Warm brings b into the processor's cache, many lines at once. A walk from change to change would wait for each in turn.
 //
 //go:noinline
-func warm(b []byte) (sum byte) {
+func Warm(b []byte) (sum byte) {
 	for i := 0; i < len(b); i += cacheLineBytes {
 		sum += b[i]
 	}

@@ -31,6 +31,8 @@ var errNoDisk = errors.New("memory is full, and there is no disk")
 
 // Sorter belongs to one goroutine. It takes and yields encoded changes, to which nobody may write.
 type Sorter struct {
+	// Eager sorts changes as they are added, while they are in the processor's cache and the next are on their way.
+	Eager bool
 	// runs is in the order of arrival, and so of falling level.
 	runs []*run
 	// inMemory is what it has taken of memory.
@@ -55,8 +57,11 @@ func (s *Sorter) Add(encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	s.runs = append(s.runs, s.newRun(encoded))
-	if s.memory.Free() >= 0 {
+	added := s.newRun(encoded)
+	if s.runs = append(s.runs, added); s.Eager {
+		added.sort()
+	}
+	if !s.mustSpill() {
 		return nil
 	}
 	if err := s.spill(); err != nil && s.memory.Free() < 0 {
@@ -70,6 +75,9 @@ func (s *Sorter) InMemory() int64 { return s.inMemory }
 
 // Spilled reports whether some of its changes have gone to the disk.
 func (s *Sorter) Spilled() bool { return len(s.runs) > 0 && s.runs[0].level > 0 }
+
+// HasRoom reports whether half of its disk is free. Changes that need not come yet should leave the rest to those that must.
+func (s *Sorter) HasRoom() bool { return s.disk != nil && s.disk.Used() < s.disk.Limit()/2 }
 
 func (s *Sorter) charge(bytes int64) {
 	s.inMemory += bytes

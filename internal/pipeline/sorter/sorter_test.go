@@ -157,6 +157,21 @@ func TestChangesComeOutAsASortInMemoryWouldGiveThem(t *testing.T) {
 	}
 }
 
+// Whoever sends the changes stands still during a spill, and a gigabyte would take seconds.
+func TestALargeDebtGoesToDiskAStepAtATime(t *testing.T) {
+	const memory, messageBytes = 3 * indexedRunBytes, 1 << 20
+	disk := scratch.Open(t.TempDir(), 1<<30)
+	s := New(budget.New(memory), disk)
+	defer s.DropAll()
+	message := change.Append(nil, &change.Change{Key: []byte("a"), Value: make([]byte, messageBytes), CommitTS: 1, Op: fairfeedv1.Change_PUT})
+	for range memory/messageBytes + 1 {
+		add(t, s, message)
+	}
+	if s.InMemory() < memory/4 || s.InMemory() > memory/2 {
+		t.Errorf("%d bytes are in memory, and %d on disk", s.InMemory(), disk.Used())
+	}
+}
+
 func TestASorterDoesNotSpillCrumbsBecauseAnotherHasTheMemory(t *testing.T) {
 	memory, disk := budget.New(1<<20), scratch.Open(t.TempDir(), 1<<30)
 	memory.Add(2 << 20)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 )
 
 const (
@@ -13,8 +14,10 @@ const (
 	// A chunk on disk is one part in chunksInMemory of the memory, within bounds. One write takes chunksPerWrite.
 	chunksInMemory, chunksPerWrite = 256, 16
 	minChunkBytes, maxChunkBytes   = 1 << 10, 256 << 10
-	// mergeWidth runs of one level are merged into one, since each keeps a chunk in memory.
-	mergeWidth = 16
+	// A level's runs are merged once their chunks could take one part in chunkParts of the memory, and they are mergeWidth or more.
+	chunkParts, mergeWidth = 16, 16
+	// So many scattered rows are fetched from memory at once.
+	warmRows = 64
 )
 
 type spillFile struct {
@@ -22,49 +25,92 @@ type spillFile struct {
 	chunks int
 }
 
-// spill is an external merge sort. The runs in memory become one on disk, and so does each level that is then full.
+// spill is an external merge sort. The oldest runs in memory become one on disk, and so does each level that is then full.
+// It goes a step at a time, since whoever sends the changes stands still meanwhile.
 func (s *Sorter) spill() error {
 	if s.disk == nil {
 		return errNoDisk
 	}
-	if s.inMemory < s.spillBytes {
-		return nil
-	}
-	for level := 0; ; level++ {
-		first, diskBytes := len(s.runs), 0
-		for ; first > 0 && s.runs[first-1].level <= level; first-- {
-			for _, c := range s.runs[first-1].chunks {
-				diskBytes += c.extent.Size()
-			}
-		}
-		if level > 0 && (len(s.runs)-first < mergeWidth || int64(diskBytes) > s.disk.Free()/2) {
+	for s.inMemory >= s.spillBytes && s.mustSpill() {
+		first, end := s.runsOf(0)
+		if first == end {
 			return nil
 		}
-		if err := s.compact(first, level); err != nil {
+		err := s.writeSorted(first)
+		for level := 1; err == nil && s.isFull(level); level++ {
+			err = s.mergeLevel(level)
+		}
+		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-// compact moves the runs from first on into one on disk, oldest rows first. So if it fails, all rows are still held, and in order.
-func (s *Sorter) compact(first, level int) error {
-	for _, r := range s.runs[first:] {
+// mustSpill leaves others half of the memory once the disk is in use anyway, if that takes no short runs.
+func (s *Sorter) mustSpill() bool {
+	free := s.memory.Free()
+	return free < 0 || s.Spilled() && s.inMemory > max(free, indexedRunBytes)
+}
+
+// runsOf returns where the runs of a level are.
+func (s *Sorter) runsOf(level int) (first, end int) {
+	for end = len(s.runs); end > 0 && s.runs[end-1].level < level; {
+		end--
+	}
+	for first = end; first > 0 && s.runs[first-1].level == level; {
+		first--
+	}
+	return first, end
+}
+
+// isFull reports whether a level has too many runs, and the disk has room to merge them.
+func (s *Sorter) isFull(level int) bool {
+	first, end := s.runsOf(level)
+	if int64(end-first) < max(mergeWidth, s.memory.Limit()/int64(s.chunkBytes)/chunkParts) {
+		return false
+	}
+	diskBytes := 0
+	for _, r := range s.runs[first:end] {
+		for _, c := range r.chunks {
+			diskBytes += c.extent.Size()
+		}
+	}
+	return int64(diskBytes) <= s.disk.Free()/2
+}
+
+// writeSorted moves some runs in memory, from first on, into one on disk.
+func (s *Sorter) writeSorted(first int) error {
+	index := freeIndexes.Get().(*index)
+	defer freeIndexes.Put(index)
+	runs, w := s.runs[first:first+index.build(s.runs[first:])], s.newRunWriter(1)
+	for some := range slices.Chunk(index.rows, warmRows) {
+		for _, row := range some {
+			change.Warm(row.in(runs))
+		}
+		for _, row := range some {
+			w.add(row.in(runs), row.rank)
+		}
+	}
+	for _, r := range runs {
+		s.dropChunk(r)
+	}
+	return w.insert(first)
+}
+
+// mergeLevel moves a level's runs into one of the next, oldest rows first.
+func (s *Sorter) mergeLevel(level int) error {
+	first, end := s.runsOf(level)
+	for _, r := range s.runs[first:end] {
 		r.sort()
 	}
-	w := runWriter{Sorter: s, written: &run{sorted: true, level: level + 1}}
-	err := merge(s.runs[first:], w.add, s.dropChunk)
-	if err = cmp.Or(err, w.err); err == nil && len(w.buffer) > 0 {
-		err = w.write()
-	}
-	moved := []*run{w.written}
-	if len(w.buffer) > 0 {
-		unwritten := s.newRun(w.buffer)
-		unwritten.level, moved = level, append(moved, unwritten)
-	}
-	s.runs = slices.DeleteFunc(slices.Insert(s.runs, first, moved...), func(r *run) bool { return len(r.chunks) == 0 })
-	return err
+	w := s.newRunWriter(level + 1)
+	err := merge(s.runs[first:end], w.add, s.dropChunk)
+	w.err = cmp.Or(err, w.err)
+	return w.insert(first)
 }
 
+// runWriter keeps in memory the rows that it is given after a failure.
 type runWriter struct {
 	*Sorter
 	written *run
@@ -75,13 +121,31 @@ type runWriter struct {
 	err    error
 }
 
+func (s *Sorter) newRunWriter(level int) *runWriter {
+	return &runWriter{Sorter: s, written: &run{sorted: true, level: level}}
+}
+
+// insert puts its rows before the runs that they came from. So if it has failed, all rows are still held, and in order.
+func (w *runWriter) insert(at int) error {
+	if w.err == nil && len(w.buffer) > 0 {
+		w.err = w.write()
+	}
+	moved := []*run{w.written}
+	if len(w.buffer) > 0 {
+		unwritten := w.newRun(w.buffer)
+		unwritten.level, moved = w.written.level-1, append(moved, unwritten)
+	}
+	w.runs = slices.DeleteFunc(slices.Insert(w.runs, at, moved...), func(r *run) bool { return len(r.chunks) == 0 })
+	return w.err
+}
+
 // add gives a large row a chunk of its own, which no checkpoint can divide and so keep in memory.
 func (w *runWriter) add(encoded []byte, at rank) (ok bool) {
 	if n := len(w.starts); n == 0 || len(w.buffer)+len(encoded)-w.starts[n-1] > w.chunkBytes {
 		w.chunks, w.starts = append(w.chunks, chunk{first: at}), append(w.starts, len(w.buffer))
 	}
 	w.buffer, w.chunks[len(w.chunks)-1].newest = append(w.buffer, encoded...), at.commitTS
-	if len(w.buffer) >= chunksPerWrite*w.chunkBytes {
+	if w.err == nil && len(w.buffer) >= chunksPerWrite*w.chunkBytes {
 		w.err = w.write()
 	}
 	return w.err == nil

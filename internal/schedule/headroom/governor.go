@@ -67,6 +67,7 @@ type Governor struct {
 	inbound, outbound, processors resource
 	last                          totals
 	nodes                         map[uint64]*path
+	hiccups                       hiccups
 	feeds                         feeds
 	newcomers                     newcomerLimit
 	// shortPath is the one that newcomers last gave way to, here or at another puller, which was heard of at alarmed.
@@ -200,7 +201,7 @@ func (g *Governor) senseNodes(now time.Time) (seen paths) {
 		}
 		g.nodes[node].observeDelay(delay, bytes, now)
 		seen.backlog = seen.backlog || delay > shortAfter
-		if g.nodes[node].state == pathHelped {
+		if g.hiccups.outlastedBy(g.nodes[node], now) {
 			seen.helped = strconv.FormatUint(node, 10)
 		}
 	})

@@ -91,3 +91,17 @@ func TestALoopbackConnectionIsNoShortPath(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueAtTheFirstReadsProvesNothingOnANoisyNetwork(t *testing.T) {
+	for _, noisy := range []bool{false, true} {
+		sockets := new(Sockets)
+		if noisy {
+			sockets.hiccups.last = time.Now()
+		}
+		g := New(Config{Sockets: sockets})
+		g.readsBegan = time.Now().Add(time.Hour) // however late the test runs
+		if began := g.Pressure().ReadsBegan; began == noisy {
+			t.Errorf("with hiccups %v, the first reads count: %v", noisy, began)
+		}
+	}
+}

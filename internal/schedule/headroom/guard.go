@@ -122,7 +122,7 @@ func (g *Guard) Relay(send func() error) error {
 }
 
 // ShortTo returns the consumer's host if the stream is waiting for the network, and otherwise "".
-// With andLoses its connection must also carry less than its streams' changes need, which takes seconds to measure.
+// With andLoses its connection must also carry less than its streams' changes need.
 func (g *Guard) ShortTo(andLoses bool) string {
 	if g.socket == nil {
 		return ""

@@ -11,6 +11,8 @@ const (
 	harmlessShare = 0.85
 	// In case that measurement was wrong, it is made again after firstRetrial, and then after four times as long each time.
 	firstRetrial = 15 * time.Second
+	// A shortage that passes within longestHiccup is a hiccup. A puller remembers one for pathMemory, in which streams try even a thin path once.
+	longestHiccup, pathMemory = time.Second, 6 * time.Minute
 )
 
 // paths is what one step sees of all the connections in one direction.
@@ -20,6 +22,20 @@ type paths struct {
 	// helped is the node or host at the end of a path that newcomers should give way to, if there is one.
 	helped string
 }
+
+// hiccups keeps the brief stalls of a noisy network from starving newcomers. A lost packet or a paused machine
+// stalls a connection whatever newcomers do, and among a thousand connections one is always stalled.
+type hiccups struct{ last time.Time }
+
+// outlastedBy reports whether newcomers must give way to p. Where hiccups have been seen, p must first prove to be none.
+func (h *hiccups) outlastedBy(p *path, now time.Time) bool {
+	if p.hiccup.After(h.last) {
+		h.last = p.hiccup
+	}
+	return p.state == pathHelped && (!h.seen(now) || now.Sub(p.shortSince) > longestHiccup)
+}
+
+func (h *hiccups) seen(now time.Time) bool { return now.Sub(h.last) <= pathMemory }
 
 type pathState int
 
@@ -43,10 +59,15 @@ type path struct {
 	firstDelay time.Duration
 	// entered is when it came to its state, seen its last sample, and woke its first after a pause.
 	entered, seen, woke time.Time
+	// shortSince is when it was last clear, and hiccup when a hiccup last ended.
+	shortSince, hiccup time.Time
 	// rate is what it carried in the last period, in bytes a second, and rateAlone what it carried while newcomers gave way.
 	rate, rateAlone float64
 	periodBegan     time.Time
 	periodBytes     uint64
+	// clearAt is when it last had no backlog, and clearBytes what it had carried by then.
+	clearAt    time.Time
+	clearBytes uint64
 }
 
 // observeDelay is observe for a node whose changes are so late. A short path makes them ever later.
@@ -71,6 +92,13 @@ func (p *path) observe(backlog bool, bytes uint64, now time.Time) {
 	}
 	p.waited, p.seen = min(max(p.waited+elapsed, 0), shortAfter), now
 
+	if p.waited == 0 {
+		p.clearAt, p.clearBytes = now, bytes
+	} else if p.state == pathClear && p.waited == shortAfter { // What it carried before says only what there was to send.
+		p.periodBegan, p.periodBytes = now, bytes
+		p.rate = float64(bytes-p.clearBytes) / now.Sub(p.clearAt).Seconds()
+	}
+
 	period := now.Sub(p.periodBegan)
 	measured := period >= ratePeriod
 	if measured {
@@ -78,6 +106,11 @@ func (p *path) observe(backlog bool, bytes uint64, now time.Time) {
 	}
 	if measured || p.state == pathHelped && now.Sub(p.entered) <= giveWayFor-ratePeriod {
 		p.periodBegan, p.periodBytes = now, bytes
+	}
+	if p.state == pathClear {
+		p.shortSince = now
+	} else if p.waited == 0 && now.Sub(p.shortSince) <= longestHiccup {
+		p.hiccup = now
 	}
 	hurt := measured && p.rate < harmlessShare*p.rateAlone
 	switch {

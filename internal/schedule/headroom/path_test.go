@@ -1,6 +1,7 @@
 package headroom
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -8,8 +9,9 @@ import (
 // sharedPath carries one established stream, and a newcomer that takes what its limit allows.
 type sharedPath struct {
 	path
-	limit newcomerLimit
-	now   time.Time
+	hiccups hiccups
+	limit   newcomerLimit
+	now     time.Time
 	// These are bytes a second. The newcomer can push the stream down to a quarter of the capacity, if it shares the path at all.
 	capacity, live, newcomerWants float64
 	shared                        bool
@@ -28,7 +30,7 @@ func (p *sharedPath) run(length time.Duration) (longest time.Duration, newcomerR
 		sent := min(p.owed, room*step.Seconds())
 		p.owed, p.carried, p.now = p.owed-sent, p.carried+sent, p.now.Add(step)
 		p.observe(p.owed > 0, uint64(p.carried), p.now)
-		p.limit.step(p.state == pathHelped, newcomer)
+		p.limit.step(p.hiccups.outlastedBy(&p.path, p.now), newcomer)
 		longest = max(longest, time.Duration(p.owed/p.live*float64(time.Second)))
 		newcomerRate += newcomer * step.Seconds() / length.Seconds()
 	}
@@ -56,6 +58,37 @@ func TestAPathThatIsThinAnywayCostsNewcomersLittle(t *testing.T) {
 	p := &sharedPath{capacity: 1e6, live: 2e6, newcomerWants: 200e6}
 	if _, rate := p.run(10 * time.Minute); rate < 0.9*p.newcomerWants || p.state != pathThin {
 		t.Errorf("a newcomer elsewhere got %.0f bytes a second, and the path's state is %d", rate, p.state)
+	}
+}
+
+func TestBriefStallsAmongManyConnectionsCostNewcomersLittle(t *testing.T) {
+	const wants, length = 20e6, 10 * time.Minute
+	random := rand.New(rand.NewPCG(1, 0))
+	var (
+		paths        [500]path
+		stalledSteps [len(paths)]int
+		noise        hiccups
+		limit        newcomerLimit
+		got          float64
+	)
+	now := time.Now()
+	for range length / step {
+		now = now.Add(step)
+		if random.IntN(window) == 0 {
+			stalledSteps[random.IntN(len(paths))] = 3 + random.IntN(5)
+		}
+		giveWay := false
+		for i := range paths {
+			paths[i].observe(stalledSteps[i] > 0, 0, now)
+			stalledSteps[i]--
+			giveWay = noise.outlastedBy(&paths[i], now) || giveWay
+		}
+		rate := min(wants, limit.rate())
+		limit.step(giveWay, rate)
+		got += rate * step.Seconds() / length.Seconds()
+	}
+	if got < 0.9*wants {
+		t.Errorf("with a stall of under a second in each second, a newcomer got %.0f bytes a second", got)
 	}
 }
 
@@ -109,5 +142,14 @@ func TestASecondPauseIsNoShortPath(t *testing.T) {
 		if p.observeDelay(delay, 0, now); p.state != pathClear {
 			t.Fatalf("at a falling delay of %v, the path is in state %d", delay, p.state)
 		}
+	}
+}
+
+func TestAPathThatHasJustBecomeShortHasTheRateOfItsBacklog(t *testing.T) {
+	p := &sharedPath{capacity: 50e6, live: 1e6, now: time.Now()}
+	p.run(10 * time.Second)
+	p.owed = 100e6
+	if p.run(2 * shortAfter); p.state == pathClear || p.rate < 0.9*p.capacity {
+		t.Errorf("in state %d, it is taken to carry %.0f bytes a second", p.state, p.rate)
 	}
 }

@@ -26,7 +26,7 @@ type Pressure struct {
 	LinkFull, PathFull, ProcessorsFull bool
 	// These say for what reads wait at their gate.
 	BulkWaitsForLink, BulkWaitsForPath bool
-	// ReadsBegan says that reads have only just begun, so that a queue is their doing and no hiccup.
+	// ReadsBegan says that reads have only just begun on a network without hiccups, so that a queue proves a full link.
 	ReadsBegan bool
 	// OutboundFull says that live streams alone do not fit the outbound link. OutboundShare is how much of it they take while sends wait for it, and otherwise 0.
 	OutboundFull  bool
@@ -70,11 +70,12 @@ func (g *Governor) Pressure() Pressure {
 	waitsFor, memory := g.Reads.Shortage(true)
 	readsWait, remote := waitsFor != "" && !memory, g.config.Sockets.useLink()
 	sendsWaitFor, _ := g.Sends.Shortage(true)
+	noisy := g.config.Sockets.noisy()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	link, newcomers := &g.inbound, g.newcomers.rate()
 	p := Pressure{
-		Queued: max(link.queuedSteps, g.processors.queuedSteps) >= standingSteps, Late: g.feeds.late, ReadsBegan: time.Since(g.readsBegan) < justBegun,
+		Queued: max(link.queuedSteps, g.processors.queuedSteps) >= standingSteps, Late: g.feeds.late, ReadsBegan: !noisy && time.Since(g.readsBegan) < justBegun,
 		Owed:             g.owedSteps > 0,
 		LinkFull:         link.overloadedSteps >= standingSteps && g.feeds.late,
 		ProcessorsFull:   g.processors.overloaded(),

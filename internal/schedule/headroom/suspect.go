@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A sound network loses far less than lossy of its packets. A thin path shows only while streams try it, which is at least once in pathMemory.
-const lossy, pathMemory = 0.02, 6 * time.Minute
+// A sound network loses far less than lossy of its packets.
+const lossy = 0.02
 
 // Suspect says in a few words what is most likely to make the puller slow, or returns "". It decides nothing.
 func (g *Governor) Suspect() string {

@@ -24,7 +24,8 @@ type borrower struct {
 	mu           sync.Mutex // guards the rest, and every backlog and link
 	nodes        map[uint64]*backlog
 	members      []string
-	homes        []string         // the reachable members; empty until members are known
+	aside        []string         // the members that are no homes
+	homes        []string         // the other members, if reachable; empty until members are known
 	links        map[string]*link // to every member, and always to self
 	starting     []*Ticket        // have a slot, and await the call of Start
 	standbysHeld bool

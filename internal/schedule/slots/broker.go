@@ -57,7 +57,7 @@ type Broker struct {
 	metrics      *metrics
 	violationLog rate.Sometimes
 
-	members        atomic.Pointer[[]string]
+	members        atomic.Pointer[roll]
 	membersChanged wait.Signal
 	unanswered     atomic.Pointer[[]uint64]
 	others         atomic.Pointer[others]
@@ -108,10 +108,12 @@ func (b *Broker) Cap() int {
 // tasks there wait until they do. The caller must not change the list.
 func (b *Broker) Unanswered() []uint64 { return *b.unanswered.Load() }
 
-// SetMembers names every puller that may run tasks, so draining ones too.
-func (b *Broker) SetMembers(addrs []string) {
-	members := slices.Compact(slices.Sorted(slices.Values(addrs)))
-	b.members.Store(&members)
+// roll is the members, and those of them that stand aside.
+type roll struct{ all, aside []string }
+
+// SetMembers names every puller that may run tasks, so draining ones too, and those that stand aside. Some member must not.
+func (b *Broker) SetMembers(addrs []string, aside ...string) {
+	b.members.Store(&roll{slices.Compact(slices.Sorted(slices.Values(addrs))), aside})
 	b.membersChanged.Raise()
 }
 
@@ -188,9 +190,9 @@ func (b *Broker) Run(ctx context.Context) error {
 			return nil
 		case <-b.borrower.wake:
 		case <-b.membersChanged:
-			members := *b.members.Load()
-			b.lender.setMembers(members, b.now())
-			for _, l := range b.borrower.setMembers(members) {
+			members := b.members.Load()
+			b.lender.setMembers(members.all, b.now(), members.aside...)
+			for _, l := range b.borrower.setMembers(members.all, members.aside...) {
 				wg.Go(func() { b.runLink(ctx, l) })
 			}
 			if own == nil {

@@ -20,4 +20,5 @@
 // the node's home. Under a fault it waits only so long, and then lends the share
 // of the slots that belongs to the borrowers who have. The rest stays with the
 // pullers that are silent but still connected, since they may merely be slow.
+// One that knows itself to be slow stands aside: it is no home and has no share, and only borrows.
 package slots

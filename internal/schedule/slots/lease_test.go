@@ -3,6 +3,7 @@ package slots
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ type stage struct {
 	node    uint64
 	home    *lender
 	a, b, c *actor
+	all     []*actor
 }
 
 // actor is a borrower with a stream to the home.
@@ -30,8 +32,8 @@ type actor struct {
 	running []*Ticket
 }
 
-func newStage(t *testing.T, slots int) *stage {
-	members := []string{"a", "b", "c"}
+func newStage(t *testing.T, slots int, more ...string) *stage {
+	members := append([]string{"a", "b", "c"}, more...)
 	s := &stage{t: t, now: time.Hour, home: newLender("a")}
 	for homeOf(s.node, members) != "a" {
 		s.node++
@@ -45,8 +47,11 @@ func newStage(t *testing.T, slots int) *stage {
 		a.link = a.links["a"]
 		return a
 	}
-	s.a, s.b, s.c = join("a"), join("b"), join("c")
-	s.pass(1, s.a, s.b, s.c)
+	for _, addr := range members {
+		s.all = append(s.all, join(addr))
+	}
+	s.a, s.b, s.c = s.all[0], s.all[1], s.all[2]
+	s.pass(1, s.all...)
 	return s
 }
 
@@ -174,6 +179,67 @@ func TestAHomeThatIsCutOffForGoodLendsOnlyItsShare(t *testing.T) {
 	s.home.disconnect(s.c.session)
 	s.pass(2*absenceTicks, s.a)
 	s.expect(2, 0, 0)
+}
+
+func TestTheShareOfAPullerThatStandsAsideIsLentAndItTakesNoneForItself(t *testing.T) {
+	s, members := newStage(t, 6), []string{"a", "b", "c"}
+	s.c.wantPages(1)
+	s.talk(s.c)
+	s.a.wantPages(20)
+	s.home.setMembers(members, s.now, "c")
+	s.pass(absenceTicks, s.a, s.b)
+	s.a.finishAll()
+	s.talk(s.a)
+	s.expect(4, 0, 1)
+
+	s.c.setMembers(members, "c")
+	s.talk(s.c)
+	s.pass(absenceTicks, s.a, s.b)
+	s.a.finishAll()
+	s.talk(s.a)
+	s.expect(5, 0, 1)
+	for range absenceTicks {
+		s.c.tick()
+	}
+	if !slices.Equal(s.c.homes, members[:2]) {
+		t.Errorf("while it hears nobody, its homes are %v", s.c.homes)
+	}
+	s.a.setMembers(members, "c")
+	if slices.Contains(s.a.homes, "c") {
+		t.Error("it is still a home to another")
+	}
+}
+
+func TestAHomeThatStandsAsideLendsOnlyTheSharesOfThoseThatHaveNotHeard(t *testing.T) {
+	s := newStage(t, 6)
+	s.home.setMembers([]string{"a", "b", "c"}, s.now, "a")
+	s.a.setMembers([]string{"a", "b", "c"}, "a")
+	s.talk(s.a)
+	s.b.wantPages(20)
+	s.pass(2*patienceTicks, s.a, s.b, s.c)
+	s.expect(0, 4, 0)
+}
+
+func TestAPullerThatStandsAsideKeepsItsShareAtAHomeThatDoesNotCountItsTasks(t *testing.T) {
+	s, members := newStage(t, 6), []string{"a", "b", "c"}
+	s.home.setMembers(members, s.now, "c")
+	s.c.setMembers(members, "a", "c")
+	s.deliver(s.c, s.c.report(s.c.link, s.now))
+	s.a.wantPages(20)
+	s.pass(absenceTicks, s.a, s.b)
+	s.expect(4, 0, 0)
+}
+
+func TestAHomeThatTheOthersHaveLeftLendsNothingToOneThatStandsAside(t *testing.T) {
+	s, members := newStage(t, 6), []string{"a", "b", "c"}
+	s.home.setMembers(members, s.now, "c")
+	s.c.setMembers(members, "c")
+	s.a.setMembers(members, "a", "c")
+	s.b.setMembers(members, "a", "c")
+	s.talk(s.a, s.b)
+	s.c.wantPages(20)
+	s.talk(s.c)
+	s.expect(0, 0, 0)
 }
 
 func TestTheCapCountsTheLongReadsOfASilentPuller(t *testing.T) {
@@ -444,6 +510,43 @@ func TestAWindowWidensOnlyBesideShortPages(t *testing.T) {
 		s.talk(s.b, s.c)
 		if wide := s.b.nodes[s.node].wide; wide != wantWide {
 			t.Errorf("beside pages of %v, the window is wide: %v", pageTime, wide)
+		}
+	}
+}
+
+func TestOnlyAFewWindowsAreWideAtATimeUntilAllHaveRegistered(t *testing.T) {
+	for more, want := range map[string]int{"": 3, "d e f": 2, "d e f g h i j k l": 2} {
+		s := newStage(t, 6, strings.Fields(more)...)
+		for _, a := range s.all {
+			for range 100 {
+				a.wantRecovery()
+			}
+		}
+		most := 0
+		for range 200 {
+			s.pass(1, s.all...)
+			wide := 0
+			for _, a := range s.all {
+				if n := a.nodes[s.node]; n.wide && n.waiting.Len(queue.Recovery) > 2*longQueue {
+					wide++
+				}
+				a.finishAll()
+			}
+			if most = max(most, wide); s.c.nodes[s.node].waiting.Len(queue.Recovery) < 50 {
+				break
+			}
+		}
+		if most != want {
+			t.Errorf("of %d pullers, %d had wide windows together", len(s.all), most)
+		}
+		for range 200 {
+			s.pass(1, s.all...)
+			for _, a := range s.all {
+				a.finishAll()
+			}
+		}
+		if held, waiting := s.home.pools[s.node].load(); held > 0 || waiting > 0 {
+			t.Errorf("of %d pullers' registrations, %d run and %d wait", len(s.all), held, waiting)
 		}
 	}
 }

@@ -31,6 +31,7 @@ type lender struct {
 	mu       sync.Mutex // guards the rest, and every session and pool
 	cap      int
 	members  []string
+	aside    []string            // the members that stand aside
 	lending  bool                // from the first setMembers until stop
 	sessions map[string]*session // by borrower, this puller included
 	pools    map[uint64]*pool
@@ -54,7 +55,7 @@ func (l *lender) setCap(slots int, now time.Duration) {
 
 // setMembers holds a place for each new member, so that nothing is granted until
 // it has said what it runs.
-func (l *lender) setMembers(members []string, now time.Duration) {
+func (l *lender) setMembers(members []string, now time.Duration, aside ...string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, addr := range members {
@@ -69,7 +70,7 @@ func (l *lender) setMembers(members []string, now time.Duration) {
 		}
 	}
 	maps.DeleteFunc(l.absent, func(addr string, _ int) bool { return !slices.Contains(members, addr) })
-	l.members, l.lending = members, true
+	l.members, l.aside, l.lending = members, aside, true
 	l.reviewLocked(now)
 }
 
@@ -244,6 +245,12 @@ func (l *lender) tallyLocked(p *pool) {
 	for _, ticks := range l.absent {
 		if ticks == 0 {
 			shares++
+		}
+	}
+	// One that stands aside gives its share up only by its own word, and to the home that counts its tasks.
+	for s, a := range p.accounts {
+		if a.share = 1; slices.Contains(l.aside, s.addr) && !slices.Contains(s.homes, s.addr) {
+			a.share, shares = 0, shares-1
 		}
 	}
 	pages := l.cap

@@ -28,10 +28,10 @@ type link struct {
 
 // setMembers returns the links that must now be run. Those to former members
 // are hung up, and refuse to open again.
-func (b *borrower) setMembers(members []string) (added []*link) {
+func (b *borrower) setMembers(members []string, aside ...string) (added []*link) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.members = members
+	b.members, b.aside = members, aside
 	for _, addr := range members {
 		if b.links[addr] == nil {
 			b.links[addr] = &link{addr: addr, wake: wait.NewSignal(), reachable: true}
@@ -54,7 +54,11 @@ func (b *borrower) setMembers(members []string) (added []*link) {
 // old homes' grants are refused, so the running tasks that the new homes are about
 // to hear of are all there are.
 func (b *borrower) rehomeLocked() {
-	homes := slices.DeleteFunc(slices.Clone(b.members), func(addr string) bool { return !b.links[addr].reachable })
+	// A slow puller keeps losing sight of the others, and each change of its mind would hold up their grants.
+	isAside := slices.Contains(b.aside, b.self)
+	homes := slices.DeleteFunc(slices.Clone(b.members), func(addr string) bool {
+		return slices.Contains(b.aside, addr) || !b.links[addr].reachable && !isAside
+	})
 	if len(homes) == 0 {
 		homes = []string{b.self}
 	}

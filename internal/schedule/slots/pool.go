@@ -39,6 +39,8 @@ type account struct {
 	pool    *pool
 	session *session
 	running [queue.Classes]uint32
+	// share is 1, or 0 if the borrower stands aside.
+	share int
 	// holder counts those, and the grants on their way to the borrower.
 	holder queue.Holder
 	claims map[queue.Lane]*claim
@@ -65,23 +67,23 @@ func (p *pool) suspended() bool { return p.disputed && p.disputeTicks <= patienc
 // That is only the share of the borrowers who are certain to use no other home. So
 // pullers that lose sight of each other split the slots instead of each taking all.
 func (p *pool) tally(sessions map[string]*session, shares, slots, pages int) {
-	// present and dissenting count the prompt borrowers that do and do not name this puller as the home. kept is the
-	// slots of those that lapsed lately, cutOff of those that the node does not answer, and answered the others' work.
-	var present, dissenting, answered, kept, cutOff, registering int
+	// present and dissenting count the prompt borrowers that do and do not name this puller as the home, and sharing the former's shares.
+	// kept is the slots of those that lapsed lately or have no share, cutOff of those that the node does not answer, and answered the others' work.
+	var present, sharing, dissenting, answered, kept, cutOff, registering int
 	for _, s := range sessions {
 		switch a := p.accounts[s]; {
 		case a == nil:
 			if !s.lapsed {
 				dissenting++
 			}
-		case s.lapsed && s.lapsedTicks <= holdTicks:
+		case s.lapsed && (s.lapsedTicks <= holdTicks || a.share == 0):
 			kept += a.holder.Held()
 		case s.lapsed:
 		case a.unanswered:
-			present, cutOff = present+1, cutOff+a.holder.Held()
+			present, sharing, cutOff = present+1, sharing+a.share, cutOff+a.holder.Held()
 			registering += a.registrations()
 		default:
-			present, answered = present+1, answered+a.holder.Held()+len(a.claims)
+			present, sharing, answered = present+1, sharing+a.share, answered+a.holder.Held()+len(a.claims)
 		}
 	}
 	if disputed := present > 0 && dissenting > 0; disputed != p.disputed {
@@ -95,7 +97,7 @@ func (p *pool) tally(sessions map[string]*session, shares, slots, pages int) {
 	} else if p.cutTicks >= leaseTicks { // registrations may queue at a node, as they do in a window
 		cutOff -= registering
 	}
-	share := max(1, slots*present/max(1, shares))
+	share := max(1, slots*sharing/max(1, shares))
 	lent := min(slots-kept, share) - cutOff
 	p.slots, p.kept, p.overdrawn = slots, kept+cutOff, lent <= 0 && kept+cutOff > 0
 	if p.overdrawn {
@@ -103,7 +105,7 @@ func (p *pool) tally(sessions map[string]*session, shares, slots, pages int) {
 	}
 	p.queue.SetCap(lent)
 	if pages < slots {
-		pages = max(1, pages*present/max(1, shares))
+		pages = max(1, pages*sharing/max(1, shares))
 	}
 	p.queue.SetPageCap(pages)
 	for _, a := range p.accounts {

@@ -11,9 +11,14 @@ import (
 //
 //   - A window holds more than one registration only by its home's leave, which comes with a grant.
 //   - The home gives no leave while more than that runs or waits, and while a window is wide it grants no more.
+//
+// Each wide window may keep queue.StandingWork at the node, so only a few pullers have leave at a time.
 
 // wideFor is how long a leave lasts. It spans the time between one term's end and the next grant.
 const wideFor = 2 * term
+
+// mostWide windows fill the 100 ms that may wait at a node. If more pullers have a queue, their narrow ones take the place of one.
+const mostWide = 3
 
 // tookHoldsFor is how long one page stands for the next. On a short link they come seldom, and
 // if each were taken for the first of a new job, each would close the windows.
@@ -101,7 +106,42 @@ func (p *pool) mayWiden(granted *claim, now time.Duration) bool {
 			}
 		}
 	}
-	return now >= p.narrowUntil
+	return now >= p.narrowUntil && p.hasPlaceFor(granted.account)
+}
+
+// hasPlaceFor reports whether a's window is among the few that may be wide. Those with the most urgent queues go first, and
+// among equals each node has an order of its own. So every puller has leave on some nodes, and none is left to the last.
+func (p *pool) hasPlaceFor(a *account) bool {
+	var wide, queued, before int
+	own := a.urgency()
+	for _, other := range p.accounts {
+		if other == a || !other.eligible() {
+			continue
+		}
+		if other.wide {
+			wide++
+		}
+		if urgency := other.urgency(); urgency > 0 {
+			queued++
+			if urgency > own || urgency == own && homeOf(p.id, []string{a.session.addr, other.session.addr}) != a.session.addr {
+				before++
+			}
+		}
+	}
+	if queued >= mostWide {
+		return max(wide, before) < mostWide-1
+	}
+	return max(wide, before) < mostWide
+}
+
+// urgency is 0 for a borrower with no long queue of registrations, and highest for one of recoveries.
+func (a *account) urgency() (most int) {
+	for lane, c := range a.claims {
+		if lane.Class.Registers() && lane.Owner != LongOwner && c.waiting > longQueue {
+			most = max(most, int(queue.Classes-lane.Class))
+		}
+	}
+	return most
 }
 
 // yieldsTo reports whether the claim does without a wide window, which is outside the shares of the slots, for the sake of other.

@@ -209,14 +209,22 @@ func (t *Tables[T, E]) Enter(id int64, entry *Entry) (changed bool) {
 	return true
 }
 
-// Owe makes sure that all the rows of some ids will come. It reports whether it has had to ask for them, which begins an epoch.
-func Owe(ctx context.Context, catalog destination.Catalog, ids []int64) (asked bool, _ error) {
+// Owe makes sure that all the rows of some ids will come. It reports whether they come only after epoch, as when it has had to ask for them.
+func Owe(ctx context.Context, catalog destination.Catalog, epoch uint64, ids []int64) (later bool, _ error) {
 	if len(ids) == 0 {
 		return false, nil
 	}
 	owed, err := catalog.Owed(ctx)
-	if wanted := row.Ranges(ids); err == nil && len(wanted.Subtract(owed)) > 0 {
+	if err != nil {
+		return false, err
+	}
+	if wanted := row.Ranges(ids); len(wanted.Subtract(owed)) > 0 {
 		return true, catalog.Rescan(ctx, wanted)
 	}
-	return false, err
+	// A puller answers for its latest epoch, of which this process may not have heard.
+	if err := catalog.Confirm(ctx); err != nil {
+		return false, err
+	}
+	latest, err := catalog.Epoch()
+	return latest > epoch, err
 }

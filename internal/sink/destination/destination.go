@@ -101,7 +101,7 @@ type Chain interface {
 	Full() bool
 }
 
-// Windowed is a Committer that holds its rows until each Flush.
+// Windowed is a Committer that holds rows until each Flush.
 type Windowed interface {
 	Committer
 	// Full is as a Chain's. Early puts off any Flush that nothing but time or size calls for.

@@ -35,6 +35,8 @@ type Part struct {
 	Session uint64
 	// AckedTS is how far the former owners are known to have come.
 	AckedTS uint64
+	// Scope is as the driver found it before its latest call of the writer, other than Write. Any goroutine may ask.
+	Scope func() Scope
 	Catalog
 	Numbers
 	// Memory is for rows that wait, and is shared by all the parts in the process. Disk takes what outgrows it.
@@ -59,12 +61,10 @@ type Part struct {
 type Catalog struct {
 	// Confirm asks etcd, and fails unless Session is still the part's owner.
 	Confirm func(context.Context) error
-	// Followed asks etcd for the keys that the subscription follows, and those that other sinks deliver to the same destination.
-	Followed func(context.Context) (own, others keys.Set, err error)
 	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan and no clear, until it has acknowledged that.
 	TakenUnscanned func(context.Context) (keys.Set, error)
-	// Scope says, from a cache, what the part now stands for. It fails if Session is no longer the owner.
-	Scope func() (Scope, error)
+	// Epoch returns the subscription's, which the part's stream may have yet to begin. It fails if Session is no longer the owner.
+	Epoch func() (uint64, error)
 	// Owed asks a puller for the keys whose rows are all still to come. It is for the leading part of shared tables,
 	// and has none unless the others are waiting for that one.
 	Owed func(context.Context) (keys.Set, error)
@@ -79,14 +79,6 @@ type Catalog struct {
 	// Vouch must be asked before a Committer replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
-}
-
-// CurrentScope is Scope, once the cache has come to the stream's epoch.
-func (c Catalog) CurrentScope(ctx context.Context) (Scope, error) {
-	if _, _, err := c.Followed(ctx); err != nil {
-		return Scope{}, err
-	}
-	return c.Scope()
 }
 
 // Numbers is what the catalog keeps for a Chain. A replica reserves the numbers of its DDLs' steps, and other writers ignore it.
@@ -105,14 +97,15 @@ type Numbers struct {
 // Scope is the rows that a part stands for: those in both its territory and the followed keys.
 type Scope struct {
 	Territory keys.Share
-	Followed  keys.Set
+	// Others has the keys that other sinks deliver to the same destination.
+	Followed, Others keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
 	// WithholdsRows says that rules leave out some rows, and NewlyWithholds that new rules may take rows or values from the copy.
 	WithholdsRows, NewlyWithholds bool
 	// UnseenRemedy is set if the readers may hold rows that the destination has never had, and says what the operator can do.
 	UnseenRemedy string
-	// Epoch is the subscription's, which the part's stream may have yet to begin.
+	// Epoch is as Catalog.Epoch.
 	Epoch uint64
 }
 
@@ -124,8 +117,8 @@ func (p Part) CheckEpoch(epoch uint64) error {
 	if !p.Tables || p.Number == 0 {
 		return nil
 	}
-	scope, err := p.Scope()
-	if err == nil && scope.Epoch > epoch {
+	latest, err := p.Epoch()
+	if err == nil && latest > epoch {
 		return ErrChanged
 	}
 	return err

@@ -41,7 +41,7 @@ type Schema struct {
 }
 
 // Voided returns the keys whose rows a schema change empties or replaces, for readers that go by versions, and the part's share of them.
-func (p Part) Voided(s Schema) (all keys.Set, own keys.Share, _ error) {
+func (p Part) Voided(s Schema) (all keys.Set, own keys.Share) {
 	var ids []int64
 	for _, c := range s.Changes {
 		if !p.Keeps(c) {
@@ -49,6 +49,5 @@ func (p Part) Voided(s Schema) (all keys.Set, own keys.Share, _ error) {
 		}
 	}
 	all = row.Ranges(ids)
-	scope, err := p.Scope()
-	return all, scope.Territory.Intersect(all), err
+	return all, p.Scope().Territory.Intersect(all)
 }

@@ -23,23 +23,28 @@ const (
 // columnType is how a table's column is stored in Parquet.
 type columnType struct {
 	// name is the type in the stored definitions, which is DuckDB's name for it.
-	name string
-	node parquet.Node
-	// convert may append to space, and return a value that points there. It reports false if the result does not say all that v does.
-	convert func(v *row.Value, space *[]byte) (_ parquet.Value, exact bool)
+	name    string
+	node    parquet.Node
+	convert Converter
 }
+
+// Converter sets to, which is null before, and may make it point to what it appends to space. It reports false if to does not say
+// all that v does. Returning the value instead would copy it three times, which took a sixth of a snapshot's CPU.
+type Converter func(to *parquet.Value, v *row.Value, space *[]byte) (exact bool)
 
 func typeOf(c *fairfeedv1.Column, kind row.Kind) columnType {
 	switch kind {
 	case row.Int, row.Uint, row.Bit:
 		return integerType(c)
 	case row.Float:
-		return columnType{"FLOAT", parquet.Leaf(parquet.FloatType), func(v *row.Value, _ *[]byte) (parquet.Value, bool) {
-			return parquet.FloatValue(float32(v.Float64())), true
+		return columnType{"FLOAT", parquet.Leaf(parquet.FloatType), func(to *parquet.Value, v *row.Value, _ *[]byte) bool {
+			*to = parquet.FloatValue(float32(v.Float64()))
+			return true
 		}}
 	case row.Double:
-		return columnType{"DOUBLE", parquet.Leaf(parquet.DoubleType), func(v *row.Value, _ *[]byte) (parquet.Value, bool) {
-			return parquet.DoubleValue(v.Float64()), true
+		return columnType{"DOUBLE", parquet.Leaf(parquet.DoubleType), func(to *parquet.Value, v *row.Value, _ *[]byte) bool {
+			*to = parquet.DoubleValue(v.Float64())
+			return true
 		}}
 	case row.Decimal:
 		return decimalType(int(c.GetLength()), int(c.GetScale()))
@@ -51,12 +56,14 @@ func typeOf(c *fairfeedv1.Column, kind row.Kind) columnType {
 		}
 		return columnType{"TIMESTAMP", parquet.TimestampAdjusted(parquet.Microsecond, false), toMicroseconds}
 	case row.Time: // Parquet's own is a time of day, and this may be negative or over 800 hours.
-		return columnType{"VARCHAR", parquet.String(), func(v *row.Value, space *[]byte) (parquet.Value, bool) {
-			return parquet.ByteArrayValue(keep(space, v.AppendSQL(*space))), true
+		return columnType{"VARCHAR", parquet.String(), func(to *parquet.Value, v *row.Value, space *[]byte) bool {
+			*to = parquet.ByteArrayValue(keep(space, v.AppendSQL(*space)))
+			return true
 		}}
 	case row.Binary:
-		return columnType{"BLOB", parquet.Leaf(parquet.ByteArrayType), func(v *row.Value, _ *[]byte) (parquet.Value, bool) {
-			return parquet.ByteArrayValue(v.Bytes()), true
+		return columnType{"BLOB", parquet.Leaf(parquet.ByteArrayType), func(to *parquet.Value, v *row.Value, _ *[]byte) bool {
+			*to = parquet.ByteArrayValue(v.Bytes())
+			return true
 		}}
 	}
 	return textType
@@ -75,15 +82,19 @@ func IsLong(c *fairfeedv1.Column) bool {
 var textType = columnType{"VARCHAR", parquet.String(), toText}
 
 func integerType(c *fairfeedv1.Column) columnType {
-	to64Bits := func(v *row.Value, _ *[]byte) (parquet.Value, bool) { return parquet.Int64Value(v.Int64()), true }
+	to64Bits := func(to *parquet.Value, v *row.Value, _ *[]byte) bool {
+		*to = parquet.Int64Value(v.Int64())
+		return true
+	}
 	switch {
 	case c.Type == fairfeedv1.Column_BIT || c.Type == fairfeedv1.Column_BIGINT && c.Unsigned:
 		return columnType{"UBIGINT", parquet.Uint(64), to64Bits}
 	case c.Type == fairfeedv1.Column_BIGINT || c.Type == fairfeedv1.Column_INT && c.Unsigned:
 		return columnType{"BIGINT", parquet.Int(64), to64Bits}
 	}
-	return columnType{"INTEGER", parquet.Int(32), func(v *row.Value, _ *[]byte) (parquet.Value, bool) {
-		return parquet.Int32Value(int32(v.Int64())), true
+	return columnType{"INTEGER", parquet.Int(32), func(to *parquet.Value, v *row.Value, _ *[]byte) bool {
+		*to = parquet.Int32Value(int32(v.Int64()))
+		return true
 	}}
 }
 
@@ -99,14 +110,15 @@ func decimalType(digits, scale int) columnType {
 }
 
 // decimalConverter writes a count of the last digit's units, in two's complement of so many bytes.
-func decimalConverter(digits, scale, width int) func(*row.Value, *[]byte) (parquet.Value, bool) {
-	return func(v *row.Value, space *[]byte) (parquet.Value, bool) {
+func decimalConverter(digits, scale, width int) Converter {
+	return func(to *parquet.Value, v *row.Value, space *[]byte) bool {
 		high, low, ok := unscaled(v.Bytes(), digits, scale)
 		if !ok {
-			return parquet.Value{}, false
+			return false
 		}
 		whole := keep(space, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(*space, high), low))
-		return parquet.FixedLenByteArrayValue(whole[len(whole)-width:]), true
+		*to = parquet.FixedLenByteArrayValue(whole[len(whole)-width:])
+		return true
 	}
 }
 
@@ -146,30 +158,34 @@ func unscaled(text []byte, digits, scale int) (high, low uint64, ok bool) {
 	return high, low, digits >= 0
 }
 
-func toDays(v *row.Value, _ *[]byte) (parquet.Value, bool) {
+func toDays(to *parquet.Value, v *row.Value, _ *[]byte) bool {
 	if t, ok := v.Time(); ok {
-		return parquet.Int32Value(int32(t.Unix() / secondsInADay)), true
+		*to = parquet.Int32Value(int32(t.Unix() / secondsInADay))
+		return true
 	}
-	return parquet.Value{}, false
+	return false
 }
 
-func toMicroseconds(v *row.Value, _ *[]byte) (parquet.Value, bool) {
+func toMicroseconds(to *parquet.Value, v *row.Value, _ *[]byte) bool {
 	if t, ok := v.Time(); ok {
-		return parquet.Int64Value(t.UnixMicro()), true
+		*to = parquet.Int64Value(t.UnixMicro())
+		return true
 	}
-	return parquet.Value{}, false
+	return false
 }
 
 // toText takes what is not UTF-8 to be Latin-1, since for one such string DuckDB refuses the whole file.
-func toText(v *row.Value, space *[]byte) (parquet.Value, bool) {
+func toText(to *parquet.Value, v *row.Value, space *[]byte) bool {
 	if utf8.Valid(v.Bytes()) {
-		return parquet.ByteArrayValue(v.Bytes()), true
+		*to = parquet.ByteArrayValue(v.Bytes())
+		return true
 	}
 	longer := *space
 	for _, b := range v.Bytes() {
 		longer = utf8.AppendRune(longer, rune(b))
 	}
-	return parquet.ByteArrayValue(keep(space, longer)), false
+	*to = parquet.ByteArrayValue(keep(space, longer))
+	return false
 }
 
 // keep returns what was appended to space to make longer.
@@ -184,7 +200,8 @@ func (t columnType) spell(v row.Value) *string {
 	if v.IsNull() {
 		return nil
 	}
-	switch stored, _ := t.convert(&v, new([]byte)); {
+	var stored parquet.Value
+	switch t.convert(&stored, &v, new([]byte)); {
 	case stored.IsNull():
 		return nil
 	case v.Kind() == row.Binary:

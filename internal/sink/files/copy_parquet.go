@@ -111,7 +111,7 @@ func (t *tableParquet) digest(_ *change.Change, table *fairfeedv1.Table, values 
 func (t *tableParquet) addValue(c *readColumn, v *row.Value) {
 	stored, exact := parquet.Value{}, true
 	if t.space = t.space[:0]; !v.IsNull() {
-		stored, exact = c.convert(v, &t.space)
+		exact = c.convert(&stored, v, &t.space)
 	}
 	if t.addCell(c, stored); !exact {
 		t.addExact(c, v.AppendJSON(nil))

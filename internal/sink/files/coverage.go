@@ -22,17 +22,14 @@ type endedPart struct {
 	Epoch    uint64 `json:"epoch,string"`
 }
 
-// describeCoverage sets the next marker's. It asks etcd and the place only when that may have changed.
+// describeCoverage sets the next marker's. It asks the place only when that may have changed.
 func (w *writer) describeCoverage() error {
 	continues := w.last.Epoch == w.epoch && w.last.Session == w.part.Session && !w.last.isFiller()
 	if continues && len(w.cleared) == 0 {
 		w.next.Partial = w.last.Partial
 		return nil
 	}
-	scope, err := w.part.CurrentScope(w.ctx)
-	if err != nil {
-		return err
-	}
+	scope := w.part.Scope()
 	kept := scope.Territory.Intersect(scope.Followed).Bounds()
 	for _, cleared := range w.cleared {
 		kept = kept.Subtract(cleared.Bounds())

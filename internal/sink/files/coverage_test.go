@@ -1,7 +1,6 @@
 package files
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,10 +25,9 @@ func (l *lake) mark(number int, words ...string) {
 	l.session++
 	part, checkpoint, followed := sinktest.Part(l.session), at("1"), keys.Set{{Start: "a", End: "z"}}
 	part.Number, part.Count = number, l.parts
-	part.Followed = func(context.Context) (_, _ keys.Set, _ error) { return followed, nil, nil }
 	territory := keys.Share{HashedRanges: keys.Set{keys.Everything}, Part: uint32(number), Parts: uint32(l.parts)}
-	part.Scope = func() (destination.Scope, error) {
-		return destination.Scope{Territory: territory, Followed: followed, Skipped: l.skipped}, nil
+	part.Scope = func() destination.Scope {
+		return destination.Scope{Territory: territory, Followed: followed, Skipped: l.skipped}
 	}
 	w := sinktest.Open(l, l.sink, l.env, part)
 	w.Begin(l.epoch)

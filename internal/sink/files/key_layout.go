@@ -18,7 +18,6 @@ const (
 	opColumn
 	previousColumn
 	valueColumn
-	columnCount
 )
 
 // rowOverheadBytes stands for the columns of fixed size.
@@ -33,7 +32,7 @@ type keyLayout struct {
 func newParquetWriter(encoder *encoding.Encoder, codec compress.Codec) *parquetWriter {
 	l := &keyLayout{encoder: encoder.WithWholeCharacters(), ops: map[fairfeedv1.Change_Op]parquet.Value{}}
 	for op := range fairfeedv1.Change_Op_name {
-		l.ops[fairfeedv1.Change_Op(op)] = parquet.ValueOf(encoding.OpName(fairfeedv1.Change_Op(op))).Level(0, 0, opColumn)
+		l.ops[fairfeedv1.Change_Op(op)] = parquet.ValueOf(encoding.OpName(fairfeedv1.Change_Op(op)))
 	}
 	return newLayoutWriter(l, codec, allPagesBytes)
 }
@@ -67,17 +66,12 @@ func (l *keyLayout) add(run [][]parquet.Value, c *change.Change) (rowBytes int, 
 	if err != nil {
 		return 0, err
 	}
-	row := [columnCount]parquet.Value{
-		commitTimeColumn: parquet.Int64Value(tso.Time(c.CommitTS).UnixMilli()).Level(0, 0, commitTimeColumn),
-		commitTSColumn:   parquet.Int64Value(int64(c.CommitTS)).Level(0, 0, commitTSColumn),
-		keyColumn:        parquet.ByteArrayValue(fields.Key).Level(0, 0, keyColumn),
-		opColumn:         l.ops[c.Op],
-		previousColumn:   optional(fields.Previous, previousColumn),
-		valueColumn:      optional(fields.Value, valueColumn),
-	}
-	for column := range row {
-		run[column] = append(run[column], row[column])
-	}
+	*next(&run[commitTimeColumn]) = parquet.Int64Value(tso.Time(c.CommitTS).UnixMilli())
+	*next(&run[commitTSColumn]) = parquet.Int64Value(int64(c.CommitTS))
+	*next(&run[keyColumn]) = parquet.ByteArrayValue(fields.Key)
+	*next(&run[opColumn]) = l.ops[c.Op]
+	setOptional(next(&run[previousColumn]), fields.Previous)
+	setOptional(next(&run[valueColumn]), fields.Value)
 	return len(fields.Key) + len(fields.Value) + len(fields.Previous) + rowOverheadBytes, nil
 }
 

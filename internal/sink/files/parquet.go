@@ -101,11 +101,17 @@ func (w *parquetWriter) settle() error {
 	return w.writer.Flush()
 }
 
-func optional(data []byte, column int) parquet.Value {
-	if data == nil {
-		return parquet.NullValue().Level(0, 0, column)
+// next adds a null to a column, to be set in place.
+func next(column *[]parquet.Value) *parquet.Value {
+	*column = append(*column, parquet.Value{})
+	return &(*column)[len(*column)-1]
+}
+
+func setOptional(value *parquet.Value, data []byte) {
+	if data != nil {
+		*value = parquet.ByteArrayValue(data)
+		value.SetDefinitionLevel(1)
 	}
-	return parquet.ByteArrayValue(data).Level(0, 1, column)
 }
 
 func (w *parquetWriter) endRun() error {

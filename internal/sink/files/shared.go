@@ -96,9 +96,6 @@ func (b *bucket) ReadRange(ctx context.Context, name string, offset, size int64)
 	return data, err
 }
 
-// Converter may append to space, and return a value that points there. It reports false if the result does not say all that v does.
-type Converter = func(v *row.Value, space *[]byte) (_ parquet.Value, exact bool)
-
 // TypeOf says how a column is stored in Parquet, under DuckDB's name for the type.
 func TypeOf(c *fairfeedv1.Column) (name string, _ parquet.Node, _ Converter) {
 	kind, _ := row.Describe(c)

@@ -103,19 +103,17 @@ func (l *tableLayout) add(run [][]parquet.Value, c *change.Change) (rowBytes int
 	}
 	l.exact = l.exact[:0]
 	for i := range r.Values {
-		var value parquet.Value
-		if v := &r.Values[i]; !v.IsNull() {
-			var exact bool
-			if value, exact = l.types[i].convert(v, &l.space); !exact {
-				l.exact = v.AppendJSON(append(jsontext.AppendString(append(l.exact, ','), []byte(l.table.Columns[i].Name)), ':'))
-			}
-			rowBytes += len(v.Bytes())
+		value, v := next(&run[i]), &r.Values[i]
+		if v.IsNull() {
+			continue
 		}
-		defined := 1
-		if value.IsNull() {
-			defined = 0
+		exact := l.types[i].convert(value, v, &l.space)
+		if !exact {
+			l.exact = v.AppendJSON(append(jsontext.AppendString(append(l.exact, ','), []byte(l.table.Columns[i].Name)), ':'))
 		}
-		run[i] = append(run[i], value.Level(0, defined, i))
+		if rowBytes += len(v.Bytes()); exact || !value.IsNull() {
+			value.SetDefinitionLevel(1)
+		}
 	}
 	var exact, previous []byte
 	if len(l.exact) > 0 {
@@ -124,14 +122,13 @@ func (l *tableLayout) add(run [][]parquet.Value, c *change.Change) (rowBytes int
 	if r.PreviousValues != nil && !c.OmitPrevious {
 		previous = keep(&l.space, row.AppendObject(l.space, l.table, r.PreviousValues))
 	}
-	at := len(r.Values)
-	own := run[at:]
-	own[0] = append(own[0], l.ops[r.Op])
-	own[1] = append(own[1], parquet.Int64Value(int64(r.CommitTS)))
-	own[2] = append(own[2], parquet.Int64Value(int64(r.StartTS)))
-	own[3] = append(own[3], parquet.ByteArrayValue(r.Key))
-	own[4] = append(own[4], optional(exact, at+4))
-	own[5] = append(own[5], optional(previous, at+5))
+	own := run[len(r.Values):]
+	*next(&own[0]) = l.ops[r.Op]
+	*next(&own[1]) = parquet.Int64Value(int64(r.CommitTS))
+	*next(&own[2]) = parquet.Int64Value(int64(r.StartTS))
+	*next(&own[3]) = parquet.ByteArrayValue(r.Key)
+	setOptional(next(&own[4]), exact)
+	setOptional(next(&own[5]), previous)
 	return rowBytes + len(r.Key) + len(previous) + 8*len(run), nil
 }
 

@@ -107,12 +107,12 @@ func (t *tableWriter) Define(s destination.Schema) error {
 		}
 	}
 	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes})
-	all, voided, err := t.part.Voided(s)
+	all, voided := t.part.Voided(s)
 	if len(all) > 0 { // Readers look for that timestamp in every part.
 		t.voidedTS = s.TS
 	}
-	if err != nil || len(voided.Bounds()) == 0 {
-		return err
+	if len(voided.Bounds()) == 0 {
+		return nil
 	}
 	if err := t.fillLostNumbers(); err != nil {
 		return err

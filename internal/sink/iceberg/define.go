@@ -25,10 +25,7 @@ func (w *writer) Define(s destination.Schema) error {
 	}
 	// former has the table of each changed id whose rows the stream will not bring.
 	former := map[int64]*table{}
-	voided, _, err := w.part.Voided(s)
-	if err != nil {
-		return err
-	}
+	voided, _ := w.part.Voided(s)
 	var ended []*table
 	for _, c := range s.Changes {
 		if c.Before != nil {
@@ -76,7 +73,10 @@ func (w *writer) define(definition *fairfeedv1.Table, voided keys.Set) (t *table
 		return nil, false, err
 	}
 	next, filesFit := t.layout.evolve(definition)
-	t.isChanged = t.isChanged || !slices.Equal(next.Fields, t.layout.Fields)
+	if !slices.Equal(next.Fields, t.layout.Fields) {
+		// A snapshot is published with the present columns, which an earlier version's watermark does not have.
+		t.isChanged, t.Compacted, t.reshapedAfter = true, version{}, w.state.Sequence
+	}
 	t.definition, t.layout, t.columns, t.IDs = definition, next, next.columns(definition), ids
 	for _, id := range ids {
 		w.byID[id] = t
@@ -100,10 +100,6 @@ var everything = keys.Set{keys.Everything}
 
 // matchList makes the tables match those with which a stream begins, whatever has happened since the state was stored.
 func (w *writer) matchList(listed []*fairfeedv1.Table) error {
-	scope, err := w.part.CurrentScope(w.ctx)
-	if err != nil {
-		return err
-	}
 	clear(w.byID)
 	known := w.allTables()
 	for _, t := range known {
@@ -112,7 +108,7 @@ func (w *writer) matchList(listed []*fairfeedv1.Table) error {
 	var refills []int64
 	for _, definition := range listed {
 		// No change has said what became of the rows that differ, and the files may hold a column that is now withheld.
-		differs := !scope.Skipped
+		differs := !w.part.Scope().Skipped
 		if t := w.tables[nameOf(definition.Database, definition.Name)]; t != nil {
 			next, _ := t.layout.evolve(definition)
 			differs = t.Lacking || !slices.Equal(t.IDs, schema.PhysicalIDs(definition)) || !slices.Equal(next.Fields, t.layout.Fields)
@@ -140,7 +136,7 @@ func (w *writer) owe(ids []int64) (err error) {
 	if asked {
 		err = w.part.Rescan(w.ctx, row.Ranges(ids))
 	} else {
-		asked, err = addressed.Owe(w.ctx, w.part.Catalog, ids)
+		asked, err = addressed.Owe(w.ctx, w.part.Catalog, w.epoch, ids)
 	}
 	if err == nil && asked {
 		return destination.ErrChanged

@@ -54,9 +54,10 @@ func typeOf(c *fairfeedv1.Column) (name string, _ parquet.Node, _ files.Converte
 	return strings.ReplaceAll(strings.ToLower(name), ",", ", "), node, convert
 }
 
-func toUnsigned(v *row.Value, space *[]byte) (parquet.Value, bool) {
+func toUnsigned(to *parquet.Value, v *row.Value, space *[]byte) bool {
 	*space = binary.BigEndian.AppendUint64(append(*space, 0), v.Uint64())
-	return parquet.FixedLenByteArrayValue((*space)[len(*space)-9:]), true
+	*to = parquet.FixedLenByteArrayValue((*space)[len(*space)-9:])
+	return true
 }
 
 // evolve returns the layout for a definition. It reports whether files of the former layout read right under the new one.

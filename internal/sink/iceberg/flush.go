@@ -14,17 +14,13 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.endWindows(); err != nil || checkpoint.Position == nil {
 		return err
 	}
-	scope, err := w.part.Scope()
-	if err != nil {
-		return err
-	}
 	tables, owed := w.allTables(), checkpoint.Owed()
 	w.state.Position, w.state.ResumeTS, w.state.Watermark, w.state.Tables = checkpoint.Position, checkpoint.ResumeTS, 0, nil
 	w.state.Sequence++
 	// The checkpoint may still be the last epoch's, which knows nothing of this one's reloads.
 	caughtUp := w.state.holdings().Epoch() == w.epoch && checkpoint.ResumeTS >= w.state.AheadTS
 	reached := checkpoint.Watermark
-	if !caughtUp || scope.Skipped {
+	if !caughtUp || w.part.Scope().Skipped {
 		checkpoint.Watermark = 0
 	}
 	var lacking []int64
@@ -33,7 +29,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		w.adoptJob(t)
 		isLoaded := len(row.Ranges(t.IDs).Intersect(owed)) == 0
 		// Rows and values that new rules withhold must not wait for the reload.
-		isShown := caughtUp && t.definition != nil && !t.Lacking && (isLoaded || scope.NewlyWithholds)
+		isShown := caughtUp && t.definition != nil && !t.Lacking && (isLoaded || w.part.Scope().NewlyWithholds)
 		// An idle table gets a snapshot only to say that it has become whole.
 		t.isChanged = t.isChanged || len(t.added) > 0 || isShown && (t.Head.ID != t.Published || t.Head.Watermark == 0 && checkpoint.Watermark != 0)
 		if t.isShown, isWhole = isShown, isWhole && !t.Lacking; t.Lacking && t.isUnasked {

@@ -260,6 +260,53 @@ func TestEverySnapshotIsItsTableThroughCrashesCompactionsAndExpiry(t *testing.T)
 	}
 }
 
+func TestACompactionThatADDLOvertakesIsNotShownWithTheNewColumns(t *testing.T) {
+	f := newFixture(t, "compact-interval=10ms")
+	w := f.open()
+	must(t, w.jobSlots.Acquire(t.Context(), concurrentJobs))
+	must(t, w.put(sinktest.Row(1, 1, "old", 2), sinktest.Row(1, 2, "other", 2)), w.Flush(at(2)))
+	w.byID[1].cancelJob()
+	time.Sleep(20 * time.Millisecond)
+	must(t, w.put(sinktest.Row(1, 1, "new", 3)), w.Flush(at(3)))
+	narrow := sinktest.Table(1, "a")
+	narrow.Columns = narrow.Columns[:1]
+	must(t, w.Define(destination.Schema{TS: 4, Changes: []*fairfeedv1.TableChange{{Before: f.tables[0], After: narrow}}, Decoder: sinktest.Listing(narrow).Decoder}))
+	must(t, w.put(sinktest.Row(1, 2, "", 4)), w.Flush(at(4)))
+	w.jobSlots.Release(concurrentJobs)
+	for ts := uint64(5); ts < 8; ts++ {
+		w.jobs.Wait()
+		time.Sleep(20 * time.Millisecond)
+		must(t, w.Flush(at(ts)))
+	}
+	m := w.loaded(f, "a")
+	for _, s := range m.Snapshots {
+		if (s.Summary["fairfeed.watermark"] < "4") == (s.Schema == m.CurrentSchema) {
+			t.Errorf("the snapshot as of %s has schema %d, and the DDL at 4 brought %d", s.Summary["fairfeed.watermark"], s.Schema, m.CurrentSchema)
+		}
+	}
+	if m.Refs[compactedTag].Snapshot != m.shown() {
+		t.Error("the table is not compacted in the end")
+	}
+}
+
+// A swap has the sink ask for a rescan, which is epoch 3. An operator's change has just taken epoch 2.
+func TestAnEpochBeforeTheRescansShowsNoEmptiedTable(t *testing.T) {
+	f := newFixture(t, "")
+	w := f.open()
+	must(t, w.put(sinktest.Row(1, 1, "of a", 2), sinktest.Row(2, 1, "of b", 2)), w.Flush(at(2)))
+	swapped := []*fairfeedv1.Table{sinktest.Table(1, "b"), sinktest.Table(2, "a")}
+	changes := []*fairfeedv1.TableChange{{Before: f.tables[0], After: swapped[0]}, {Before: f.tables[1], After: swapped[1]}}
+	must(t, w.Define(destination.Schema{TS: 3, Changes: changes}), w.Flush(at(3)))
+	w.part.Epoch = func() (uint64, error) { return 3, nil }
+	w.Begin(2)
+	if err := w.Define(sinktest.Listing(swapped...)); len(f.rescans) != 1 || !errors.Is(err, destination.ErrChanged) {
+		t.Fatalf("after %d rescans, an epoch that owes no rows begins with %v", len(f.rescans), err)
+	}
+	if shown := f.shown(w, "a"); shown != "map[1:of a]" {
+		t.Errorf("readers get %s", shown)
+	}
+}
+
 func TestAFormerOwnerThatWakesUpChangesNothing(t *testing.T) {
 	t.Parallel()
 	for _, commits := range []uint64{1, 3 * keptLinks} { // After so many, its own numbers are free again.

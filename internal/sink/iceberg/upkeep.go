@@ -74,6 +74,9 @@ func (w *writer) adoptJob(t *table) {
 		t.isCompact = false
 	case j.replaced > 0:
 		t.manifests, t.Compacted, t.isChanged = slices.Concat(j.manifests, t.manifests[j.replaced:]), j.compacted, true
+		if t.Compacted.Sequence <= t.reshapedAfter {
+			t.Compacted = version{}
+		}
 	}
 }
 

@@ -74,11 +74,8 @@ func newRowConverter(definition *fairfeedv1.Table) *rowConverter {
 func (r *rowConverter) convert(key []byte, values []row.Value) []parquet.Value {
 	r.row, r.space, r.exact = r.row[:0], r.space[:0], r.exact[:0]
 	for i := range values {
-		value, isExact := parquet.Value{}, true
-		if !values[i].IsNull() {
-			value, isExact = r.converters[i](&values[i], &r.space)
-		}
-		if r.row = append(r.row, value); !isExact {
+		r.row = append(r.row, parquet.Value{})
+		if !values[i].IsNull() && !r.converters[i](&r.row[i], &values[i], &r.space) {
 			r.exact = values[i].AppendJSON(append(jsontext.AppendString(append(r.exact, ','), []byte(r.definition.Columns[i].Name)), ':'))
 		}
 	}

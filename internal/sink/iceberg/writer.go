@@ -80,6 +80,8 @@ type table struct {
 	inherited int64
 	// isUnasked says that Lacking is new.
 	isUnasked bool
+	// The versions up to the sequence number reshapedAfter have other columns than layout.
+	reshapedAfter int64
 
 	job                               *job
 	isCompact                         bool

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -105,8 +106,8 @@ func TestATopicWithNoIDIsReadByNameFromBrokersThatOfferFetchesByID(t *testing.T)
 	w := f.begin("", 9)
 	must(t, w.Clear(prefix("a"), 0))
 	// The put, the delete and the notice each have a commit's record.
-	if end, err := w.findOffset(endOfPartition); err != nil || end.Offset != 6 {
-		t.Errorf("the topic ends at %d: %v", end.Offset, err)
+	if ends, err := kadm.NewClient(f.client()).ListEndOffsets(t.Context(), f.orders); err != nil || ends[f.orders][0].Offset != 6 {
+		t.Errorf("the topic ends at %d: %v", ends[f.orders][0].Offset, err)
 	}
 }
 
@@ -133,13 +134,13 @@ func TestARequestIsLittleLargerThanTheTopicsLimit(t *testing.T) {
 	f := newFake(t, kfake.NumBrokers(1))
 	must(t, f.createTopic("orders", 12, nil))
 	f.fake.ControlKey(kmsg.Produce.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
-		if size := len(request.AppendTo(nil)); size > 1<<20+2*requestSlackBytes {
+		if size := len(request.AppendTo(nil)); size > 1<<20+32<<10 {
 			t.Errorf("a request has %d bytes", size)
 		}
 		time.Sleep(50 * time.Millisecond) // Batches gather behind a distant broker.
 		return nil, nil, false
 	})
-	w := f.begin("compression=none", 8, func(part *destination.Part) { part.Pace.Start(bufferedBytes, bufferedBytes) })
+	w := f.begin("compression=none", 8, func(part *destination.Part) { part.Pace.Start(8<<20, 8<<20) })
 	must(t, deliver(w, numbered("k%d="+strings.Repeat("x", 10_000), 600)...))
 }
 

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -68,11 +67,8 @@ func (w *writer) ClearOwn(cleared keys.Share) error {
 }
 
 func (w *writer) clear(c clearing) error {
-	followed, others, err := w.part.Followed(w.ctx)
-	if err != nil {
-		return cmp.Or(w.failure(), err)
-	}
-	c.Cleared = c.Cleared.Subtract(others.Subtract(followed))
+	followed := w.part.Scope().Followed
+	c.Cleared = c.Cleared.Subtract(w.part.Scope().Others.Subtract(followed))
 	if len(c.Cleared.Bounds()) == 0 {
 		return nil
 	}
@@ -83,7 +79,7 @@ func (w *writer) clear(c clearing) error {
 		}
 		defer reader.close()
 		s := &sweep{writer: w, clearing: c, bookmark: w.findBookmark(c), reader: reader, followed: followed}
-		s.survey, s.unfollowed, s.rivals = s.surveyOf(&w.description), c.Cleared.Bounds().Subtract(followed), w.newRivals(followed, others)
+		s.survey, s.unfollowed, s.rivals = s.surveyOf(&w.description), c.Cleared.Bounds().Subtract(followed), w.newRivals()
 		if err := s.run(); err != nil {
 			return err
 		}
@@ -97,10 +93,9 @@ func (s *sweep) run() error {
 	if expired && s.needsEveryKey() {
 		return errRetention
 	}
-	if s.needsEveryKey() && !s.OwnOnly {
-		if err := s.checkKeysSeen(); err != nil {
-			return err
-		}
+	if remedy := s.part.Scope().UnseenRemedy; remedy != "" && s.needsEveryKey() && !s.OwnOnly {
+		return destination.Permanentf("keys must be deleted, and the topic began with no snapshot, "+
+			"so readers may have some that the sink has never seen; %s", remedy)
 	}
 	if err := s.finish(s.reader, s); err != nil || s.isSilent() || s.OwnOnly && !expired {
 		return err

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -50,7 +49,7 @@ func withID(id uint64) func(*destination.Part) { return func(part *destination.P
 
 func following(own, others string) func(*destination.Part) {
 	return func(part *destination.Part) {
-		part.Followed = func(context.Context) (_, _ keys.Set, _ error) { return prefix(own).Ranges, prefix(others).Ranges, nil }
+		withScope(part, func(s *destination.Scope) { s.Followed, s.Others = prefix(own).Ranges, prefix(others).Ranges })
 	}
 }
 
@@ -239,7 +238,7 @@ func TestAClearThatANewProcessRepeatsTakesNothingBack(t *testing.T) {
 			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2), deliver(w, "z=1", "k1=new"))
 			want := f.ops()
 			if w = f.begin(params, 9); w.watermarks {
-				want = append(want, slices.Repeat([]string{clearOp}, int(w.partitionCount.Load()))...) // Each writer announces its epoch.
+				want = append(want, slices.Repeat([]string{clearOp}, w.allPartitions)...) // Each writer announces its epoch.
 			}
 			must(t, deliver(w, "k1=replayed"), w.Clear(prefix("k"), 2))
 			f.expectOps(append(want, "put")...)
@@ -302,7 +301,7 @@ func TestLeftoversThatRetentionHasDroppedGetANotice(t *testing.T) {
 	f := newFixture(t)
 	must(t, deliver(f.begin("", 8), "k=1"), deliver(f.begin("", 9, withID(9)), "k2=theirs"))
 	rows := f.records()
-	f.expireBelow("orders", endOfPartition)
+	f.expireBelow("orders", -1)
 	must(t, f.begin("", 10).ClearOwn(prefix("k")))
 	got := f.records()
 	if len(got) != 1 || !strings.Contains(string(got[0].Value), `"clear_own":[{"start":"aw=="`) {
@@ -318,7 +317,7 @@ func TestLeftoversThatRetentionHasDroppedGetANotice(t *testing.T) {
 func TestAClearStopsIfNothingCouldTellReadersOfKeysThatHaveExpired(t *testing.T) {
 	f := newFixture(t)
 	must(t, f.createTopic("orders", 1, nil), deliver(f.begin(debezium, 8), "k1=1"))
-	f.expireBelow("orders", endOfPartition)
+	f.expireBelow("orders", -1)
 	must(t, deliver(f.begin(debezium, 8), "k2=1"))
 	sinktest.Stops(t, f.begin(debezium, 9).Clear(prefix("k"), 0), "cleanup.policy=compact")
 	sinktest.Stops(t, f.begin(debezium, 9).ClearOwn(prefix("k")), "readers=events")

@@ -19,7 +19,7 @@ func TestAClearDeletesTheKeysWhoseDeletesWereAborted(t *testing.T) {
 		w = f.begin("compression=none", 8)
 		must(t, w.withTimeout(func() error {
 			for i := round; i < 2000; i += 20 {
-				must(t, w.produce(w.records.tombstone(fmt.Append(nil, i, padding), 9), w.onResult))
+				must(t, w.produce(w.records.tombstone(fmt.Append(nil, i, padding), 9)))
 			}
 			return w.send()
 		}))
@@ -53,7 +53,7 @@ func (f fixture) compactAll(left int) {
 func TestAClearFindsTheKeysThatCompactionHasLeft(t *testing.T) {
 	f := newFixture(t)
 	w := f.begin(debezium, 8)
-	must(t, deliver(w, "k1=1", "k2=1", "k3=1", "z=1"), w.Write(changes("k1")), w.client.Flush(t.Context()))
+	must(t, deliver(w, "k1=1", "k2=1", "k3=1", "z=1"), w.Write(changes("k1")), w.send())
 	must(t, deliver(f.begin(debezium, 8), "k2=2", "k3"))
 	f.compactAll(3)
 	must(t, f.begin(debezium, 9).Clear(prefix("k"), 0))

@@ -235,14 +235,8 @@ func (w *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64
 	return w.withTimeout(func() error {
 		w.setTime()
 		bounds := cleared.Bounds()
-		if len(w.lost) > 0 {
-			scope, err := w.part.Scope()
-			if err == nil {
-				err = w.replaceLost(scope.Territory.Bounds().Subtract(bounds))
-			}
-			if err != nil {
-				return err
-			}
+		if err := w.replaceLost(w.part.Scope().Territory.Bounds().Subtract(bounds)); err != nil {
+			return err
 		}
 		ids := slices.DeleteFunc(w.tables.Within(bounds), func(id int64) bool { return w.register.tables[id].Topic == "" })
 		if w.part.Skips.Any() {

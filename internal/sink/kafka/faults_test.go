@@ -199,7 +199,7 @@ func TestATopicWithNoIDKeepsItsMarkWhenItsRecordsExpire(t *testing.T) {
 	must(t, sinktest.Check(t, f.sink(""), noEnv, sinktest.Source))
 	w := f.begin("", 8)
 	known := w.Identity()
-	f.expireBelow("orders", endOfPartition)
+	f.expireBelow("orders", -1)
 	must(t, deliver(w, "k=1"))
 	if found := f.begin("", 8, func(part *destination.Part) { part.Identity = known }).Identity(); known.Mark == "" || found != known {
 		t.Errorf("%+v became %+v", known, found)

@@ -169,14 +169,12 @@ func (w *writer) judgeFirstRecords(topic *description) error {
 }
 
 // first returns a partition's first record from next on that is no tombstone, or nil if none comes soon.
-func (r *reader) first(partition int32, next *int64) (found *kgo.Record, err error) {
-	for fetches, before := 0, int64(-1); found == nil && err == nil && fetches < spreadFetches && before < *next && *next < r.ends[partition]; fetches++ {
-		before = *next
-		err = r.readSome(partition, next, func(record *kgo.Record) {
-			if found == nil && record.Value != nil {
-				found = record
-			}
-		})
-	}
+func (r *reader) first(partition int32, next *int64) (found *kgo.Record, _ error) {
+	err := r.glance(partition, next, func(record *kgo.Record) bool {
+		if found == nil && record.Value != nil {
+			found = record
+		}
+		return found != nil
+	})
 	return found, err
 }

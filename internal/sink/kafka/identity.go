@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -18,9 +18,6 @@ const (
 	// markExpired follows any mark, once retention or compaction has dropped the first record. No other follows it.
 	markExpired = "expired"
 )
-
-// What a request for offsets takes in place of a time.
-const endOfPartition = -1
 
 var errMadeAgain = errors.New("it was deleted and made again")
 
@@ -65,63 +62,39 @@ func (w *writer) confirmTopic() (err error) {
 			return errMadeAgain
 		}
 		w.identity.Mark = found
-		return nil
-	}
-	// A broker that has just taken a record is up, and knows of the topic that took it.
-	var broker kmsg.Requestor = w.client
-	if last := w.lastWritten.Load(); last != nil {
-		if leader, _, _ := w.client.PartitionLeader(last.Topic, last.Partition); leader >= 0 {
-			broker = w.client.Broker(int(leader))
-		}
 	}
 	w.transaction.topics[w.topic] = true
 	var found []*description
 	for name := range w.transaction.topics {
 		found = append(found, &description{name: name})
 	}
-	if err := describe(w.ctx, broker, found...); err != nil {
+	// A broker that has just taken a record is up, and knows of the topic that took it.
+	if err := describe(w.ctx, w.producer.lastBroker, found...); err != nil {
 		return err
 	}
 	for _, topic := range found {
 		if topic.topicID != w.topics[topic.name].topicID {
 			return fmt.Errorf("looking for %s: %w", topic.name, errMadeAgain)
 		}
+		if topic.name == w.topic { // Its new partitions get notices.
+			w.allPartitions = topic.allPartitions
+		}
 	}
 	return nil
 }
 
 func (w *writer) readMark() (string, error) {
-	first, err := w.findOffset(0)
-	if err != nil || first.Offset == 0 && first.Timestamp >= 0 {
-		return strconv.FormatInt(first.Timestamp, 10), err
+	// A listing that finds no record gives the end. That is above 0 if all have expired, or if the first has only just come.
+	for range 2 {
+		listed, err := kadm.NewClient(w.client).ListOffsetsAfterMilli(w.ctx, 0, w.topic)
+		switch first, found := listed.Lookup(w.topic, 0); {
+		case !found || first.Err != nil || first.Offset < 0:
+			return "", cmp.Or(first.Err, err, error(kerr.UnknownTopicOrPartition))
+		case first.Offset == 0 && first.Timestamp >= 0:
+			return strconv.FormatInt(first.Timestamp, 10), nil
+		case first.Offset == 0:
+			return markEmpty, nil
+		}
 	}
-	if first.Offset > 0 {
-		return markExpired, nil
-	}
-	end, err := w.findOffset(endOfPartition)
-	if err != nil || end.Offset == 0 {
-		return markEmpty, err
-	}
-	// Either all its records have expired, or the first has only just come.
-	if first, err = w.findOffset(0); first.Offset == 0 && first.Timestamp >= 0 {
-		return strconv.FormatInt(first.Timestamp, 10), err
-	}
-	return markExpired, err
-}
-
-// findOffset returns the first record of partition 0, committed or not, that is no older than unixMilli.
-func (w *writer) findOffset(unixMilli int64) (found kmsg.ListOffsetsResponseTopicPartition, _ error) {
-	wanted := kmsg.NewListOffsetsRequestTopicPartition()
-	wanted.Timestamp = unixMilli
-	request := kmsg.NewPtrListOffsetsRequest()
-	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: w.topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{wanted}}}
-	response, err := request.RequestWith(w.ctx, w.client)
-	if err != nil {
-		return found, err
-	}
-	if len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
-		return found, kerr.UnknownTopicOrPartition
-	}
-	found = response.Topics[0].Partitions[0]
-	return found, kerr.ErrorForCode(found.ErrorCode)
+	return markExpired, nil
 }

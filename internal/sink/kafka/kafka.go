@@ -31,7 +31,8 @@ const (
 var (
 	topicName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,249}$`)
 	codecs    = map[string]kgo.CompressionCodec{
-		"none": kgo.NoCompression(), "gzip": kgo.GzipCompression(), "lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
+		"none": kgo.NoCompression(), "gzip": kgo.GzipCompression(), "snappy": kgo.SnappyCompression(),
+		"lz4": kgo.Lz4Compression(), "zstd": kgo.ZstdCompression(),
 	}
 )
 
@@ -73,7 +74,6 @@ type kafka struct {
 	tallyBytes         int
 	checkpointInterval time.Duration
 	progress           progress
-	keySearch          keySearch
 	// ours has, by name, the ids of the topics that are known to have committed records in this encoding.
 	ours sync.Map
 	// unreadSettings warns that the user may not describe the topics' settings.
@@ -111,11 +111,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, isAvro && extension || !isAvro && k.watermarks)
 	k.registry, k.dispatchers = encoding.ParseRegistry(params, k.protocol), parseDispatchers(params, k.path, isAvro)
 	k.takesKeys = k.takesKeys && topicName.MatchString(k.path) && !k.ddl && len(k.dispatchers) == 1 && k.dispatchers[0].Kind == ""
-	if codec := params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd"); codec == "snappy" {
-		k.compressor = parallelSnappy{}
-	} else {
-		k.compressor, _ = kgo.DefaultCompressor(codecs[codec]) // It knows them all.
-	}
+	k.compressor, _ = kgo.DefaultCompressor(codecs[params.Choice("compression", "snappy", "none", "gzip", "snappy", "lz4", "zstd")]) // It knows them all.
 	k.batches.Start(maxMessageBytes, maxMessageBytes)
 	k.enableTLS = params.Bool("enable-tls", k.tls != destination.TLS{})
 	params.Choice("required-acks", "-1", "-1") // Anything less could lose what was acknowledged.
@@ -194,7 +190,7 @@ func (w *writer) probe(topic string, partition int32) error {
 	w.records.setTime(time.Now())
 	record, _ := w.records.ofNotice("check", w.notice, partition)
 	record.Topic, record.Value = topic, nil // A reader who does see aborted records skips a tombstone.
-	if err := w.produce(record, w.onResult); err != nil {
+	if err := w.produce(record); err != nil {
 		return err
 	}
 	return w.send()
@@ -220,17 +216,13 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
-	scope, err := part.Scope()
-	if err == nil {
-		w.loadProgress(scope.Epoch)
-		// Kafka lets the last producer to start win, even a former owner that has just woken up.
-		err = part.Confirm(ctx)
-	}
-	if err == nil && part.Tables {
+	w.loadProgress(part.Scope().Epoch)
+	// Kafka lets the last producer to start win, even a former owner that has just woken up.
+	if err = part.Confirm(ctx); err == nil && part.Tables {
 		return newTableWriter(w), nil
 	}
 	if err == nil && (part.Identity.Place == "" || part.Identity.Partitions == 0 && w.allPartitions > 1) {
-		err = w.withTimeout(func() error { return w.adoptTopic(scope.Skipped) })
+		err = w.withTimeout(w.adoptTopic)
 	}
 	if err != nil {
 		w.Close()
@@ -240,8 +232,8 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	return w, nil
 }
 
-// adoptTopic learns how a topic of keys has been written, and whether the sink may go on there. skipped is its Scope's.
-func (w *writer) adoptTopic(skipped bool) error {
+// adoptTopic learns how a topic of keys has been written, and whether the sink may go on there.
+func (w *writer) adoptTopic() error {
 	r, err := w.openReader(&w.description)
 	if err != nil {
 		return err
@@ -253,12 +245,11 @@ func (w *writer) adoptTopic(skipped bool) error {
 	if err != nil || w.part.Identity.Place != "" {
 		return err
 	}
-	followed, others, err := w.part.Followed(w.ctx)
-	if err == nil && skipped && !w.eventsOnly { // No snapshot's clear will find them.
-		err = w.progress.Rivals.finish(r, w.newRivals(followed, others))
+	if w.part.Scope().Skipped && !w.eventsOnly { // No snapshot's clear will find them.
+		err = w.progress.Rivals.finish(r, w.newRivals())
 	}
 	if err == nil {
-		w.identity.RecordKeys, err = w.findRecordKeys(r, followed, skipped)
+		w.identity.RecordKeys, err = w.findRecordKeys(w.part.Scope())
 	}
 	return err
 }

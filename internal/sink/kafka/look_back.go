@@ -11,6 +11,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
+// searchOffsets is how much of a partition's end says whose its records are.
+const searchOffsets = 4096
+
 // lookBack completes the entry of a topic that is new to the register, and takes its ends. If an earlier register was lost, any id may have
 // rows anywhere in it. So it reads a whole partition and sets its end to 0, unless its last records are another program's, or there are none.
 func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEntry) error {

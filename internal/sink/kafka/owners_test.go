@@ -185,7 +185,7 @@ func TestAPartCommitsNoRowsOfAnEpochThatTheLeaderMayHavePurged(t *testing.T) {
 	table.Indexes = nil
 	leader := f.openTables("all?")
 	other := f.openTables("all?", func(part *destination.Part) {
-		part.Number, part.Scope = 1, func() (destination.Scope, error) { return destination.Scope{Epoch: epoch}, nil }
+		part.Number, part.Epoch = 1, func() (uint64, error) { return epoch, nil }
 	})
 	must(t, leader.list(table), other.Define(destination.Schema{Listed: []*fairfeedv1.Table{table}}), other.deliver(edit(5, 1, "", "1=a")))
 	epoch++
@@ -265,7 +265,7 @@ func TestRawKeysThatAnotherShapeOrStoreHasLeftAreRefused(t *testing.T) {
 				part := sinktest.Part(1)
 				withID(9)(&part)
 				following(own, "-")(&part)
-				part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+				withScope(&part, func(s *destination.Scope) { s.Skipped = true })
 				return f.sink(c.second).Open(t.Context(), destination.Environment{StoreID: c.store}, part)
 			}
 			early, err := open("order/")

@@ -29,7 +29,7 @@ type progress struct {
 	Clears []*bookmark
 	// The searches are for the keys of OpenedIn, the subscription's epoch when the part started.
 	OpenedIn uint64
-	Names    nameSearch
+	Keys     keySearch
 	Rivals   survey
 
 	// due is when to save it next, and saved says that a checkpoint exists.
@@ -106,7 +106,7 @@ func (w *writer) forget(done *bookmark) {
 }
 
 func (p *progress) surveys() []*survey {
-	all := []*survey{&p.Names.Survey, &p.Rivals}
+	all := []*survey{&p.Keys.Survey, &p.Rivals}
 	for _, b := range p.Clears {
 		for _, s := range b.Surveys {
 			all = append(all, s)
@@ -140,7 +140,7 @@ func (w *writer) loadProgress(epoch uint64) {
 		w.progress = progress{Place: w.identity.Place}
 	}
 	if w.progress.OpenedIn != epoch {
-		w.progress.OpenedIn, w.progress.Names, w.progress.Rivals = epoch, nameSearch{}, survey{}
+		w.progress.OpenedIn, w.progress.Keys, w.progress.Rivals = epoch, keySearch{}, survey{}
 	}
 	for _, s := range w.progress.surveys() {
 		if p := s.Pass; p == nil || p.Saved == nil || len(p.Saved.Runs) > 0 && file == nil {

@@ -86,12 +86,7 @@ func (p *purge) note(record *kgo.Record) {
 		p.Met[id] = true
 	}
 	// A row that is not the purge's replaces one that is only if it has taken over the key's values, from another id or row id.
-	switch {
-	case covered && h.op != deleteOp:
-		p.Pass.tally.Add(string(record.Key), history{last: isRow, offset: record.Offset})
-	case covered || p.Pass.tally.MayHave(record.Key):
-		p.Pass.tally.Add(string(record.Key), history{})
-	}
+	p.Pass.note(record, covered && h.op != deleteOp)
 }
 
 func (p *purge) judge(histories map[string]history) error {

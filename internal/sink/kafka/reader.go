@@ -27,10 +27,10 @@ const (
 	readUncommitted = 0
 	readCommitted   = 1
 	lastFetchByName = 12
+	// glanceFetches bounds the search of a partition that begins with notices or aborted records.
+	glanceFetches = 64
 	// longestRequest is the most that the client allows. The writer's deadline is the one that counts.
 	longestRequest = 15 * time.Minute
-	// A batch begins with its first offset and the length of the rest.
-	batchLengthAt, batchHeadBytes = 8, 12
 )
 
 // reader reads a topic back, within one call of withTimeout. It makes its own fetches, since the
@@ -164,6 +164,16 @@ func (r *reader) readUntil(partition int32, next *int64, offset int64, visit fun
 	return nil
 }
 
+// glance is read until the end of a fetch in which visit has had enough. It waits for no open transaction.
+func (r *reader) glance(partition int32, next *int64, visit func(*kgo.Record) (enough bool)) (err error) {
+	enough, before := false, int64(-1)
+	for fetches := 0; fetches < glanceFetches && !enough && err == nil && before < *next && *next < r.ends[partition]; fetches++ {
+		before = *next
+		err = r.readSome(partition, next, func(record *kgo.Record) { enough = visit(record) })
+	}
+	return err
+}
+
 // readSome is read for one fetch. It unpacks one batch at a time.
 func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record)) error {
 	answer, err := r.fetchAbreast(partition, *next)
@@ -209,13 +219,12 @@ func (r *reader) extend(partition int32) error {
 		err = w.probe(r.topic.name, partition)
 	}
 	if err == nil {
-		err = w.client.EndTransaction(w.ctx, kgo.TryAbort)
+		err = w.abort()
 	}
 	if err != nil {
 		w.fail(err) // Reading must not go on beside a transaction in doubt.
 		return context.Cause(w.ctx)
 	}
-	w.transaction = nil
 	return nil
 }
 

@@ -53,7 +53,7 @@ var noKeys = encoding.Range{Start: []byte{0}, End: []byte{0}}
 
 func isNoKeys(r encoding.Range) bool { return len(r.End) > 0 && bytes.Equal(r.Start, r.End) }
 
-// recordMaker turns changes into records, which the client keeps until the brokers have them.
+// recordMaker turns changes into records, which the producer keeps until the brokers have them.
 type recordMaker struct {
 	encoder  *encoding.Encoder
 	maxBytes int

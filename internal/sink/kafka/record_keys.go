@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -10,82 +11,102 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
-// A row that came under another record key would be in another partition, where neither order nor compaction reaches its earlier ones.
-// So a sink that is new to a topic writes its keys as the latest of their rows there has them.
+// A row that came under another record key would be in another partition, where neither order nor compaction reaches
+// its earlier ones. So a sink that is new to a topic writes its keys as the latest of their rows there has them.
+//
+// With schemas, a record's key has a name in it. A sink writes one name, and only a clear deletes the rows of others.
+// So the keys that it takes up with no scan must have no rows under any other.
 
-// searchOffsets is how much of a partition is read at a time, from its end backward. The pieces grow where compaction has left few records.
-const searchOffsets = 4096
+var errSeveralNames = destination.Permanentf("it has rows of the subscription's keys under several schemas' names, " +
+	"and changes could replace only those of one; seek with a snapshot, or choose another topic")
 
-// keySearch is how far that search has come. It outlives its writer, as a bookmark does.
+// keySearch finds how a topic has the records' keys for some of the store's.
 type keySearch struct {
-	place     string
-	partition int32
-	// below is the offset from which the partition has been read, or 0 before its first piece.
-	below int64
-	judge *keyJudge
+	Survey  survey
+	Keys    keys.Set
+	encoder *encoding.Encoder
+	// OneName says that all their rows must be under Name. That is empty until a row has been found that is not deleted.
+	OneName bool
+	Name    string
+	// Latest is that of the put with the highest Version, deleted or not. Found says that they have had one.
+	Found   bool
+	Latest  destination.RecordKeys
+	Version destination.Version
 }
 
-// findRecordKeys reads the whole topic only if that has no row of the subscription's keys, or if no clear will delete those under other names.
-func (w *writer) findRecordKeys(r *reader, followed keys.Set, unscanned bool) (_ destination.RecordKeys, err error) {
+func (w *writer) findRecordKeys(scope destination.Scope) (destination.RecordKeys, error) {
 	fresh := destination.RecordKeys{Spaced: w.encoding.Debezium && w.encoding.Keys == encoding.JSON}
 	if !w.encoding.Schemas && !fresh.Spaced {
 		return fresh, nil
 	}
-	if w.encoding.Schemas && unscanned {
-		fresh.SchemaName, err = w.findOneName(followed, "")
-		return fresh, err
+	err := w.searchKeys(keySearch{Keys: scope.Followed, OneName: w.encoding.Schemas && scope.Skipped})
+	if s := &w.progress.Keys; s.Found {
+		return destination.RecordKeys{SchemaName: cmp.Or(s.Name, s.Latest.SchemaName), Spaced: s.Latest.Spaced}, err
 	}
-	s := &w.keySearch
-	if s.place != w.identity.Place {
-		*s = keySearch{place: w.identity.Place, judge: &keyJudge{encoder: encoding.New(w.encoding, w.part.Source), latest: fresh}}
-	}
-	judge := s.judge
-	judge.followed = followed
-	for offsets := int64(searchOffsets); int(s.partition) < len(r.ends); {
-		p := s.partition
-		if s.below > 0 {
-			r.ends[p] = s.below
-		}
-		from := max(r.starts[p], r.ends[p]-offsets)
-		judge.shown = 0
-		if err := r.read(p, new(from), judge.note); err != nil || judge.found {
-			return judge.latest, err
-		}
-		if s.below = from; from == r.starts[p] {
-			s.partition, s.below, offsets = p+1, 0, searchOffsets
-		} else if judge.shown < searchOffsets {
-			offsets *= 2
-		}
-	}
-	return judge.latest, nil
+	return fresh, err
 }
 
-// keyJudge is shown records in order, and keeps how the last row that matters has its key written.
-type keyJudge struct {
-	encoder  *encoding.Encoder
-	followed keys.Set
-	shown    int
-	found    bool
-	latest   destination.RecordKeys
+// checkNames comes before anything of an epoch is written or acknowledged.
+func (w *writer) checkNames() error {
+	taken, err := w.part.TakenUnscanned(w.ctx)
+	if err != nil || len(taken) == 0 {
+		return err
+	}
+	return w.searchKeys(keySearch{Keys: taken, OneName: true, Name: cmp.Or(w.identity.SchemaName, w.part.Name)})
 }
 
-func (j *keyJudge) note(record *kgo.Record) {
-	j.shown++
+// searchKeys goes on with the last search, if that has asked as much.
+func (w *writer) searchKeys(wanted keySearch) error {
+	r, err := w.openReader(&w.description)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	s := &w.progress.Keys
+	if len(wanted.Keys.Subtract(s.Keys)) > 0 || wanted.OneName != s.OneName || wanted.Name != "" && cmp.Or(s.Name, wanted.Name) != wanted.Name {
+		s.Survey.endPass()
+		*s = wanted
+	}
+	s.Keys, s.Name, s.encoder = wanted.Keys, cmp.Or(s.Name, wanted.Name), encoding.New(w.encoding, w.part.Source)
+	return s.Survey.finish(r, s)
+}
+
+// read returns the store's key for a record's, and whether that is one of the search's. There is no telling for a key
+// in JSON that may have lost spaces. A string, as a neighbour in another format writes, has kept its own.
+func (s *keySearch) read(recordKey []byte) (key []byte, wanted bool) {
+	key, readable := s.encoder.RecordKey(s.encoder.UnderOwnName(recordKey))
+	isExact := s.encoder.Schemas || bytes.HasPrefix(key, []byte(`"`))
+	return key, readable && (!isExact || s.Keys.Contains(string(key)))
+}
+
+func (s *keySearch) note(record *kgo.Record) {
 	h := readHeaders(record)
-	if !h.isChange() || h.op == deleteOp {
+	key, wanted := s.read(record.Key)
+	if !h.isChange() || !wanted {
 		return
 	}
-	var written destination.RecordKeys
-	if j.encoder.Schemas {
+	written := destination.RecordKeys{Spaced: h.keyBytes != nil && bytes.Equal(key, h.keyBytes)}
+	if s.encoder.Schemas {
 		written.SchemaName = encoding.SchemaName(record.Key)
-		j.encoder.SetRecordKeys(written)
 	}
-	key, readable := j.encoder.RecordKey(record.Key)
-	// There is no telling whether a key is followed if it may have lost spaces. A string, as a neighbour in another format writes, has kept its own.
-	isExact := j.encoder.Schemas || bytes.HasPrefix(key, []byte(`"`))
-	if !readable || isExact && !j.followed.Contains(string(key)) {
-		return
+	if h.op != deleteOp && !h.version.Below(s.Version) {
+		s.Found, s.Latest, s.Version = true, written, h.version
 	}
-	written.Spaced = h.keyBytes != nil && bytes.Equal(key, h.keyBytes)
-	j.found, j.latest = true, written
+	if s.OneName && written.SchemaName != s.Name {
+		s.Survey.Pass.note(record, h.op != deleteOp)
+	}
+}
+
+func (s *keySearch) judge(histories map[string]history) error {
+	for recordKey, h := range histories {
+		// An earlier try may have had more keys.
+		if _, wanted := s.read([]byte(recordKey)); !wanted || !h.last.has(isRow) {
+			continue
+		}
+		name := encoding.SchemaName([]byte(recordKey))
+		if s.Name = cmp.Or(s.Name, name); name != s.Name {
+			return errSeveralNames
+		}
+	}
+	return nil
 }

@@ -21,10 +21,16 @@ const (
 // fromEarlierRelease gives a part an identity that does not say how keys are written.
 func fromEarlierRelease(part *destination.Part) { part.Identity.Place = "a topic" }
 
+func withScope(part *destination.Part, edit func(*destination.Scope)) {
+	scope := part.Scope()
+	edit(&scope)
+	part.Scope = func() destination.Scope { return scope }
+}
+
 func named(name, followed string) func(*destination.Part) {
 	return func(part *destination.Part) {
 		part.Name, part.ID = name, uint64(len(name))
-		part.Followed = func(context.Context) (_, _ keys.Set, _ error) { return prefix(followed).Ranges, nil, nil }
+		withScope(part, func(s *destination.Scope) { s.Followed = prefix(followed).Ranges })
 	}
 }
 
@@ -61,7 +67,7 @@ func TestAnHeirWithNoSnapshotStopsAtRowsUnderTwoNames(t *testing.T) {
 	heir := func(followed string) destination.Part {
 		part := sinktest.Part(1)
 		named("successor-2", followed)(&part)
-		part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+		withScope(&part, func(s *destination.Scope) { s.Skipped = true })
 		return part
 	}
 	_, err := f.sink(withSchemas).Open(t.Context(), noEnv, heir("k"))
@@ -120,7 +126,7 @@ func TestAnHeirWithNoSnapshotGoesPastDeletedRowsOfAnotherName(t *testing.T) {
 	for followed, name := range map[string]string{"k": "first", "k2": "second"} {
 		part, sink := sinktest.Part(1), f.sink(withSchemas)
 		named("successor-2", followed)(&part)
-		part.Scope = func() (destination.Scope, error) { return destination.Scope{Skipped: true}, nil }
+		withScope(&part, func(s *destination.Scope) { s.Skipped = true })
 		sink.(*kafka).tallyBytes = 32 << 10
 		if got := sinktest.Open(t, sink, noEnv, part).Identity().SchemaName; got != name {
 			t.Errorf("the heir of %s has the name %q, want %q", followed, got, name)

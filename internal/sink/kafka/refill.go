@@ -15,7 +15,7 @@ func (w *tableWriter) owe(ids []int64) (err error) {
 	if !w.eventsOnly {
 		w.deadline.Stop()
 		defer w.deadline.Reset(w.timeout)
-		_, err = addressed.Owe(w.ctx, w.part.Catalog, ids)
+		_, err = addressed.Owe(w.ctx, w.part.Catalog, w.notice.Epoch, ids)
 	}
 	return err
 }

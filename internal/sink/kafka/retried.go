@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +16,6 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
-
-// retriedBatch finds the brokers' error in the client's summary of their answer to a produce request.
-var retriedBatch = regexp.MustCompile(`retrying@[-0-9,]+\((.*?)\)\}`)
 
 // retriedErrors is the clients' logger. They retry most errors by themselves, and tell only their log.
 type retriedErrors struct{ last atomic.Pointer[retriedError] }
@@ -33,16 +29,15 @@ func (*retriedErrors) Level() kgo.LogLevel { return kgo.LogLevelDebug }
 
 func (r *retriedErrors) Log(_ kgo.LogLevel, _ string, fields ...any) {
 	for _, field := range fields {
-		switch field := field.(type) {
-		case error:
-			if isFromBrokers(field) {
-				r.last.Store(&retriedError{field.Error(), time.Now()})
-			}
-		case string:
-			if found := retriedBatch.FindStringSubmatch(field); found != nil {
-				r.last.Store(&retriedError{found[1], time.Now()})
-			}
+		if err, isError := field.(error); isError {
+			r.note(err)
 		}
+	}
+}
+
+func (r *retriedErrors) note(err error) {
+	if isFromBrokers(err) {
+		r.last.Store(&retriedError{err.Error(), time.Now()})
 	}
 }
 

@@ -23,8 +23,8 @@ type rivals struct {
 	reader           *encoding.KeyReader
 }
 
-func (w *writer) newRivals(followed, others keys.Set) rivals {
-	return rivals{w, followed, others, encoding.NewKeyReader()}
+func (w *writer) newRivals() rivals {
+	return rivals{w, w.part.Scope().Followed, w.part.Scope().Others, encoding.NewKeyReader()}
 }
 
 func (r rivals) include(recordKey []byte, h headers) bool {
@@ -45,12 +45,8 @@ func (r rivals) include(recordKey []byte, h headers) bool {
 }
 
 func (r rivals) note(record *kgo.Record) {
-	switch h, tally := readHeaders(record), r.progress.Rivals.Pass.tally; {
-	case !h.isChange():
-	case h.op != deleteOp && r.include(record.Key, h):
-		tally.Add(string(record.Key), history{last: isRow})
-	case tally.MayHave(record.Key):
-		tally.Add(string(record.Key), history{})
+	if h := readHeaders(record); h.isChange() {
+		r.progress.Rivals.Pass.note(record, h.op != deleteOp && r.include(record.Key, h))
 	}
 }
 

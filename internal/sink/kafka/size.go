@@ -13,18 +13,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// The client keeps batches within a limit that is fixed when it is made, and counts bytes before compression.
-// For a larger record the writer makes one with no limit, and from then on waits for the brokers after each batch's worth.
-
-const (
-	// defaultBatchBytes is under Kafka's default limit.
-	defaultBatchBytes = 1_000_000
-	// lengthsBytes is more than the lengths and offsets that a batch adds to each record.
-	lengthsBytes     = 32
-	leastClientLimit = 512
-	// A request is only so much larger than a batch may be. Brokers hang up on one that is over their own limit, and never say why.
-	requestSlackBytes = 16 << 10
-)
+// defaultBatchBytes is under Kafka's default limit.
+const defaultBatchBytes = 1_000_000
 
 // tooLarge is a record's refusal for its size.
 type tooLarge struct{ error }
@@ -45,29 +35,16 @@ func (w *writer) statedLimit() int {
 
 // sizeBatches says how large a batch may be.
 func (w *writer) sizeBatches() {
-	w.batchBytes = min(w.statedLimit(), w.batches.Size(), cmp.Or(w.clientLimit, maxMessageBytes))
+	w.batchBytes = min(w.statedLimit(), w.batches.Size())
 	if w.leastLimit == 0 && w.maxMessageBytes == maxMessageBytes {
 		w.batchBytes = min(w.batchBytes, defaultBatchBytes)
 	}
 }
 
-// makeRoom waits for the records under way, if so many more bytes could make too large a batch of them.
-func (w *writer) makeRoom(bytes int) error {
-	open := w.transaction
-	bytes += lengthsBytes
-	if w.clientLimit > w.batchBytes && open.unsentBytes > 0 && open.unsentBytes+bytes > w.batchBytes {
-		if err := w.send(); err != nil {
-			return err
-		}
-	}
-	open.unsentBytes += bytes
-	return nil
-}
-
 // send returns once the brokers have every record of the open transaction.
 func (w *writer) send() error {
 	began := time.Now()
-	if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
+	if err := w.producer.flush(w.batchBytes); err != nil {
 		return err
 	}
 	w.batches.Succeeded(w.transaction.unsentBytes, time.Since(began), w.timeout)
@@ -113,40 +90,22 @@ func (w *writer) tryOut(record *kgo.Record) error {
 
 func (w *writer) abort() error {
 	w.transaction = nil
-	return w.client.EndTransaction(w.ctx, kgo.TryAbort)
+	return w.producer.end(w.ctx, false)
 }
 
 // produceAlone begins a transaction with records of which some are larger than a batch, so that a refusal is theirs, and loses no other.
 func (w *writer) produceAlone(records []*kgo.Record) error {
-	largest := 0
-	for _, record := range records {
-		largest = max(largest, limitedBytes(record))
-	}
 	if err := w.commit(); err != nil {
 		return err
 	}
-	if largest > w.clientLimit {
-		// A new producer would fence a successor's.
-		if err := w.part.Confirm(w.ctx); err != nil {
-			return err
-		}
-		if err := w.startProducer(w.maxMessageBytes); err != nil {
-			return err
-		}
-	}
 	for _, record := range records {
-		result := make(chan error, 1)
-		if err := w.produce(record, func(_ *kgo.Record, err error) { result <- err }); err != nil {
-			return err
+		err := w.produce(record)
+		if err == nil {
+			err = w.producer.flush(w.batchBytes)
 		}
-		if err := cmp.Or(w.client.Flush(w.ctx), w.ctx.Err()); err != nil {
-			return err
-		}
-		err := <-result
 		if refusesSize(err) {
 			return cmp.Or(w.abort(), error(tooLarge{err}))
-		}
-		if w.onResult(record, err); err != nil {
+		} else if err != nil {
 			return err
 		}
 		w.deadline.Reset(w.timeout)

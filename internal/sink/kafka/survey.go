@@ -29,6 +29,15 @@ type pass struct {
 	Saved *tally.State
 }
 
+// note keeps a record as its key's row, if it is one that matters. Any other record replaces such a row.
+func (p *pass) note(record *kgo.Record, matters bool) {
+	if matters {
+		p.tally.Add(string(record.Key), history{last: isRow, offset: record.Offset})
+	} else if p.tally.MayHave(record.Key) {
+		p.tally.Add(string(record.Key), history{})
+	}
+}
+
 // surveyor says what a survey is for.
 type surveyor interface {
 	// note adds a record to the pass's tally, if it matters.

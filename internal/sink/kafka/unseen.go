@@ -14,11 +14,7 @@ const unseenIsGone = "give the sink new topics with `update --sink URI --snapsho
 
 // settleUnseen takes the tables with which a stream begins, and brings the marks and the catalog up to date with each other.
 func (w *tableWriter) settleUnseen() error {
-	scope, err := w.part.Scope()
-	if err != nil {
-		return err
-	}
-	w.mayLackRows = scope.UnseenRemedy != ""
+	w.mayLackRows = w.part.Scope().UnseenRemedy != ""
 	for id, entry := range w.register.tables {
 		noCopies := w.eventsOnly || w.register.topics[entry.Topic].EventsBy != 0
 		scanned := entry.SubscriptionID == w.part.ID && !w.mayLackRows && entry.Skipped == nil
@@ -79,27 +75,13 @@ func (w *tableWriter) checkChangesSeen(s destination.Schema) error {
 }
 
 func (w *tableWriter) errUnseen(name addressed.Name) error {
-	scope, err := w.part.Scope()
-	switch {
-	case err != nil:
-		return err
-	case scope.UnseenRemedy == "": // The scan has been asked for meanwhile.
-		return destination.ErrChanged
+	if remedy := w.part.Scope().UnseenRemedy; remedy != "" {
+		return errUnseen(name, remedy)
 	}
-	return errUnseen(name, scope.UnseenRemedy)
+	return destination.ErrChanged // The scan has been asked for meanwhile.
 }
 
 func errUnseen(name addressed.Name, remedy string) error {
 	return destination.Permanentf("the rows of table %q.%q must be deleted or sent again, and the sink began with no snapshot, "+
 		"so readers may have rows that it has never seen; %s", name.Database, name.Table, remedy)
-}
-
-// checkKeysSeen is checkSeen for a clear of raw keys, whose topic has no register.
-func (w *writer) checkKeysSeen() error {
-	scope, err := w.part.Scope()
-	if err != nil || scope.UnseenRemedy == "" {
-		return err
-	}
-	return destination.Permanentf("keys must be deleted, and the topic began with no snapshot, "+
-		"so readers may have some that the sink has never seen; %s", scope.UnseenRemedy)
 }

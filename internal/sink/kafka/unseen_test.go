@@ -62,7 +62,7 @@ func (r released) restore(f fixture) {
 func (r released) open(f fixture, params string, remedy *string, amend ...func(*destination.Part)) *tableWriter {
 	part := sinktest.Part(1)
 	part.Tables, part.Name, part.ID = true, r.database, r.id
-	part.Scope = func() (destination.Scope, error) { return destination.Scope{UnseenRemedy: *remedy}, nil }
+	part.Scope = func() destination.Scope { return destination.Scope{UnseenRemedy: *remedy} }
 	part.NoteAllSeen = func(context.Context) error { *remedy = ""; return nil }
 	for _, a := range amend {
 		a(&part)
@@ -139,7 +139,7 @@ func TestAReleasedTopicThatHadASnapshotIsAskedNothing(t *testing.T) {
 func TestAClearAsksIfReadersWhoTakeNoNoticesMayHaveUnseenKeys(t *testing.T) {
 	f := newFixture(t)
 	unseen := func(part *destination.Part) {
-		part.Scope = func() (destination.Scope, error) { return destination.Scope{UnseenRemedy: scanRemedy}, nil }
+		withScope(part, func(s *destination.Scope) { s.UnseenRemedy = scanRemedy })
 	}
 	w := f.begin(debezium, 8, unseen)
 	must(t, deliver(w, "k=1"))

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -23,14 +22,9 @@ import (
 const (
 	transactionTimeout = time.Minute
 	abortTimeout       = 2 * time.Second
-	bufferedBytes      = 8 << 20
-	bufferedRecords    = 32 << 10
-	linger             = 5 * time.Millisecond
 	// The pace sets the size of a transaction, from the first to the largest.
 	firstTransactionBytes = 64 << 10
 	mostTransactionBytes  = 1 << 30
-	// partitionsAge is how soon new partitions get notices.
-	partitionsAge = 10 * time.Second
 )
 
 var errTimeout = errors.New("no answer")
@@ -52,13 +46,15 @@ type writer struct {
 	dial            destination.DialFunc
 	connection      []kgo.Opt
 	client          *kgo.Client
+	producer        *producer
 	fetcher         *fetcher
 	transactionalID string
 	records         *recordMaker
+	java            kgo.TopicPartitioner
 	// protocol is the URI's, suited to what the topics hold. It is for tables.
 	protocol encoding.Protocol
-	// batchBytes is the most in a batch of several records, and clientLimit the most that the client lets through.
-	batchBytes, clientLimit int
+	// batchBytes is the most in a batch of several records.
+	batchBytes int
 	// notice says whom the notices are from.
 	notice encoding.Notice
 
@@ -69,12 +65,7 @@ type writer struct {
 	fail context.CancelCauseFunc
 	// deadline runs during withTimeout.
 	deadline *time.Timer
-	// onResult is made once, to spare each record an allocation.
-	onResult       func(*kgo.Record, error)
-	retried        retriedErrors
-	partitionCount atomic.Int32
-	// lastWritten is the last record that the brokers took.
-	lastWritten atomic.Pointer[kgo.Record]
+	retried  retriedErrors
 
 	// transaction is nil unless one is open.
 	transaction *transaction
@@ -102,15 +93,8 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	if part.Tables {
 		w.topic = registerName(k.prefix, k.path)
 	}
-	w.connection = slices.Clip(append(connection, kgo.WithLogger(&w.retried)))
+	w.connection, w.java = slices.Clip(append(connection, kgo.WithLogger(&w.retried))), javaPartitioner(w.topic)
 	w.ctx, w.fail = context.WithCancelCause(ctx)
-	w.onResult = func(record *kgo.Record, err error) {
-		if err != nil {
-			w.fail(err)
-		} else {
-			w.lastWritten.Store(record)
-		}
-	}
 	part.Pace.Start(firstTransactionBytes, mostTransactionBytes)
 	if err := w.withTimeout(w.start); err != nil {
 		w.Close()
@@ -141,11 +125,11 @@ func (w *writer) start() error {
 		return err
 	}
 	w.deadline.Reset(w.timeout)
-	w.partitionCount.Store(int32(w.allPartitions))
 	w.records = newRecordMaker(encoding.New(w.encoding, w.part.Source), w.statedLimit())
+	w.records.setTime(time.Now())
 	w.records.source, w.records.store = strconv.AppendUint(nil, w.part.ID, 10), strconv.AppendUint(nil, w.env.StoreID, 10)
 	w.sizeBatches()
-	if err := w.startProducer(max(w.batchBytes, leastClientLimit)); err != nil {
+	if err := w.startProducer(); err != nil {
 		return err
 	}
 	w.deadline.Reset(w.timeout)
@@ -157,26 +141,14 @@ func (w *writer) start() error {
 	return w.identify()
 }
 
-// startProducer replaces the client, if there is one. No transaction may be open.
-func (w *writer) startProducer(limit int) error {
-	client, err := kgo.NewClient(append(w.connection,
-		kgo.MetadataMinAge(metadataAge), kgo.MetadataMaxAge(partitionsAge), kgo.RequestTimeoutOverhead(transactionTimeout/3),
-		kgo.TransactionalID(w.transactionalID), kgo.TransactionTimeout(transactionTimeout),
-		kgo.DefaultProduceTopic(w.topic), kgo.RecordPartitioner(kgo.BasicConsistentPartitioner(w.partitioner)),
-		kgo.ProducerBatchMaxBytes(int32(limit)), kgo.ProducerLinger(linger),
-		kgo.WithCompressor(w.compressor), kgo.ProducerBatchCompression(kgo.NoCompression()), // The second holds if the first is nil.
-		kgo.MaxBufferedBytes(max(bufferedBytes, limit)), kgo.MaxBufferedRecords(bufferedRecords),
-		kgo.BrokerMaxWriteBytes(int32(max(limit, defaultBatchBytes)+requestSlackBytes)),
-	)...)
+func (w *writer) startProducer() (err error) {
+	w.client, err = kgo.NewClient(append(w.connection,
+		kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(transactionTimeout/3), kgo.MaxVersions(producerVersions()))...)
 	if err != nil {
 		return err
 	}
-	if w.client != nil {
-		w.client.Close()
-	}
-	w.client, w.clientLimit = client, limit
-	_, _, err = client.ProducerID(w.ctx)
-	return err
+	w.producer = &producer{client: w.client, transactionalID: w.transactionalID, compressor: w.compressor, retried: &w.retried, ctx: w.ctx}
+	return w.producer.start()
 }
 
 func (w *writer) Identity() destination.Identity { return w.identity }
@@ -267,7 +239,7 @@ func (w *writer) refuse(c *change.Change, reason error) error {
 // add produces records in one transaction, and commits that if it is then full.
 func (w *writer) add(records ...*kgo.Record) error {
 	for _, record := range records {
-		if err := w.produce(record, w.onResult); err != nil {
+		if err := w.produce(record); err != nil {
 			return err
 		}
 	}
@@ -277,26 +249,21 @@ func (w *writer) add(records ...*kgo.Record) error {
 	return w.commit()
 }
 
-func (w *writer) produce(record *kgo.Record, onResult func(*kgo.Record, error)) error {
+// produce hashes a key as Java's producer does, unless the record names its partition. Partitions that were added
+// later get no keys: a key that moved would leave its old rows where neither order nor compaction reaches them.
+func (w *writer) produce(record *kgo.Record) error {
 	if w.transaction == nil {
-		if err := w.client.BeginTransaction(); err != nil {
-			return err
-		}
 		w.transaction = &transaction{began: time.Now(), maxBytes: w.part.Pace.Size(), topics: map[string]bool{}}
 	}
-	if open, topic := w.transaction, cmp.Or(record.Topic, w.topic); topic != open.lastTopic {
-		open.topics[topic], open.lastTopic = true, topic
+	open, size := w.transaction, batchedBytes(record)
+	if record.Topic = cmp.Or(record.Topic, w.topic); record.Topic != open.lastTopic {
+		open.topics[record.Topic], open.lastTopic = true, record.Topic
 	}
-	bytes := len(record.Key) + len(record.Value)
-	for _, header := range record.Headers {
-		bytes += len(header.Key) + len(header.Value)
+	if record.Partition == byKey {
+		record.Partition = int32(w.java.Partition(record, w.identity.Partitions))
 	}
-	if err := w.makeRoom(bytes); err != nil {
-		return err
-	}
-	w.transaction.bytes += bytes
-	w.client.Produce(w.ctx, record, onResult)
-	return w.ctx.Err()
+	open.bytes, open.unsentBytes = open.bytes+size, open.unsentBytes+size
+	return w.producer.produce(record, size, w.batchBytes)
 }
 
 // announceEpoch comes before an epoch's first row or delete, or a reader would take the last epoch's watermark to hold
@@ -320,7 +287,7 @@ func (w *writer) addWatermark() error {
 func (w *writer) addToAll(op string, notice encoding.Notice) error {
 	w.records.setTime(time.Now())
 	w.announcedEpoch = notice.Epoch
-	for partition := range w.partitionCount.Load() {
+	for partition := range int32(w.allPartitions) {
 		record, err := w.records.ofNotice(op, notice, partition)
 		if err == nil {
 			err = w.add(record)
@@ -373,7 +340,7 @@ func (w *writer) commit() error {
 		return err
 	}
 	w.transaction = nil
-	if err := w.endTransaction(); err != nil {
+	if err := w.producer.end(w.producer.grace, true); err != nil {
 		return err
 	}
 	for name := range open.topics {
@@ -384,28 +351,11 @@ func (w *writer) commit() error {
 	return nil
 }
 
-// endTransaction goes on for a moment after the writer has failed. The client cannot abort
-// a commit that it has given up, so the transaction would hold up readers until it timed out.
-func (w *writer) endTransaction() error {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(w.ctx))
-	defer cancel()
-	defer context.AfterFunc(w.ctx, func() { time.AfterFunc(abortTimeout, cancel) })()
-	return w.client.EndTransaction(ctx, kgo.TryCommit)
-}
-
-// Close tries to abort an open transaction, which holds up its partitions' readers
-// until the part's next producer starts, or else until it times out.
 func (w *writer) Close() {
 	if w.fail(nil); w.fetcher != nil && w.fetcher.client != nil {
 		w.fetcher.client.Close()
 	}
-	if w.client == nil {
-		return
-	}
-	defer w.client.Close()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), abortTimeout)
-	defer cancel()
-	if w.transaction != nil && w.client.AbortBufferedRecords(ctx) == nil {
-		_ = w.client.EndTransaction(ctx, kgo.TryAbort)
+	if w.producer != nil {
+		w.producer.close()
 	}
 }

@@ -150,7 +150,7 @@ func (w *Writer) arrangeRefills(listed, vacated []int64) error {
 	if w.lacking {
 		refills, unknown = listed, listed
 	}
-	switch asked, err := addressed.Owe(w.ctx, w.part.Catalog, refills); {
+	switch asked, err := addressed.Owe(w.ctx, w.part.Catalog, w.epoch, refills); {
 	case err != nil:
 		return err
 	case asked:
@@ -186,10 +186,6 @@ func (w *Writer) sweepAllOf(ids []int64, within keys.Set) {
 
 // ClearTables has the rows stay until they are overwritten, unless new rules may withhold them.
 func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {
-	scope, err := w.part.CurrentScope(w.ctx)
-	if err != nil {
-		return err
-	}
 	bounds := cleared.Bounds()
 	ids := w.tables.Within(bounds)
 	for _, id := range ids {
@@ -199,7 +195,7 @@ func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) err
 	}
 	for t := range w.tablesOf(ids) {
 		if !w.part.Skips.Any() {
-			w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !scope.NewlyWithholds)
+			w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !w.part.Scope().NewlyWithholds)
 		}
 	}
 	return w.saveAndSweep()

@@ -47,6 +47,9 @@ type progress struct {
 	ResumeTS       uint64 `json:"resume_ts,string"`
 	// AheadTS is how far the tables may have come. The copy is not whole until the stream is there too.
 	AheadTS uint64 `json:"ahead_ts,string"`
+	// DeletedTS, unless 0, says that a Forgetful store may have had the deletes of DeletedEpoch up to there.
+	DeletedEpoch uint64 `json:"deleted_epoch,string,omitempty"`
+	DeletedTS    uint64 `json:"deleted_ts,string,omitempty"`
 }
 
 func (p progress) holdings() destination.Holdings {

@@ -5,6 +5,7 @@
 //	Was it restored?                        Writer.Last and Reload, for package sink to judge as it does every Committer
 //	What do a list and a DDL require?       define.go, with package addressed
 //	What is swept, and when?                sweeps.go
+//	When may a delete go?                   held.go
 //	Is the copy whole?                      Writer.Flush
 //	How are rows batched?                   worker.go, with package lanes
 //
@@ -76,6 +77,12 @@ type Reader interface {
 // Beginner is a Store that must know where each epoch's stream begins. No op has a lower version.
 type Beginner interface {
 	Begin(start destination.Version)
+}
+
+// Forgetful is a Store that may forget a delete at any time, and so must refuse the ops of former owners.
+// It is given no row after a later delete of its key.
+type Forgetful interface {
+	ForgetsDeletes()
 }
 
 const (

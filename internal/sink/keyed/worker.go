@@ -21,10 +21,15 @@ const (
 	mostLeftOut = 1000
 )
 
+func maxRows(*change.Change) int { return laneRows }
+
 // worker turns a lane's changes into batches of net ops: the one of the highest version for each key.
 type worker struct {
 	*Writer
+	sends  sending
 	buffer row.Buffer
+	// gathered has changes for send, as change.Append writes them.
+	gathered []byte
 
 	// The batch at hand. Its keys and rows lie in encoded. causes has the change of each op, and latest each key's index.
 	changes []change.Change
@@ -32,6 +37,33 @@ type worker struct {
 	causes  []int
 	latest  map[string]int
 	encoded []byte
+}
+
+// sending says which ops a worker sends. A Forgetful store's deletes go apart from its rows.
+type sending int
+
+const (
+	allOps sending = iota
+	onlyRows
+	onlyDeletes
+)
+
+func newWorker(w *Writer, sends sending) *worker {
+	return &worker{Writer: w, sends: sends, latest: map[string]int{}}
+}
+
+// gather is for a worker that has no lane.
+func (w *worker) gather(c *change.Change) error {
+	if w.gathered = change.Append(w.gathered, c); len(w.gathered) < laneBytes {
+		return nil
+	}
+	return w.sendGathered()
+}
+
+func (w *worker) sendGathered() error {
+	rows := w.gathered
+	w.gathered = rows[:0]
+	return w.send(rows)
 }
 
 func (w *worker) send(rows []byte) error {
@@ -61,7 +93,9 @@ func (w *worker) add(c *change.Change) error {
 		return nil
 	}
 	t, err := w.tables.Of(c.Key)
-	if err != nil {
+	if err != nil && w.sends == onlyDeletes { // It came ahead of a DDL, whose sweep takes the table's rows.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	values, previous, err := t.Decode(&w.buffer, c)
@@ -70,7 +104,7 @@ func (w *worker) add(c *change.Change) error {
 	}
 	op := Op{Place: t.place, Layout: t.Layout, StoreKey: c.Key, Version: w.version(c.CommitTS)}
 	former := w.keyOf(t, c, previous)
-	if op.Key = w.keyOf(t, c, values); op.Key != nil {
+	if op.Key = w.keyOf(t, c, values); op.Key != nil && w.sends != onlyDeletes {
 		put := op
 		if start := len(w.encoded); !w.IsCache() {
 			w.encoded = t.AppendRow(w.encoded, values)
@@ -78,7 +112,11 @@ func (w *worker) add(c *change.Change) error {
 		}
 		w.merge(put)
 	}
-	if former != nil && !bytes.Equal(former, op.Key) {
+	switch {
+	case former == nil || bytes.Equal(former, op.Key):
+	case w.sends == onlyRows:
+		return w.held.addDelete(c)
+	default:
 		op.Key = former
 		w.merge(op)
 	}
@@ -124,7 +162,9 @@ func (w *worker) apply() error {
 	w.part.Pace.Succeeded(len(w.encoded), time.Since(began), w.timeout)
 	if w.anyLeftOut.Load() {
 		for i := range w.changes {
-			w.editLeftOut(&w.changes[i], (*addressed.LeftOut).Forget)
+			if isDelete := w.changes[i].Op == fairfeedv1.Change_DELETE; w.sends == allOps || isDelete == (w.sends == onlyDeletes) {
+				w.editLeftOut(&w.changes[i], (*addressed.LeftOut).Forget)
+			}
 		}
 	}
 	for _, refusal := range refusals {

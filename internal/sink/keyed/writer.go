@@ -1,6 +1,7 @@
 package keyed
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/lanes"
@@ -20,6 +22,7 @@ type Writer struct {
 	part  destination.Part
 	store Store
 	lanes *lanes.Lanes
+	held  held
 	// ctx ends with the first error of a worker or a sweep.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -61,9 +64,13 @@ func (k *keyed) Open(ctx context.Context, env destination.Environment, part dest
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.tables.Part, w.tables.Extend = part, w.newTable
 	part.Pace.Start(firstBatchBytes, laneBytes)
-	workers := make([]lanes.Send, k.lanes)
+	w.held.piles = sorter.NewPiles(part.Memory, part.Disk)
+	workers, sends := make([]lanes.Send, k.lanes), allOps
+	if _, forgets := store.(Forgetful); forgets {
+		sends = onlyRows
+	}
 	for i := range workers {
-		workers[i] = (&worker{Writer: w, latest: map[string]int{}}).send
+		workers[i] = newWorker(w, sends).send
 	}
 	w.lanes = lanes.Start(w.ctx, w.fail, laneBytes, workers)
 	if err := w.claim(env.StoreID); err != nil {
@@ -88,17 +95,20 @@ func (w *Writer) Held() (destination.Holdings, error) { return w.progress.holdin
 func (*Writer) IdleInterval() time.Duration { return 0 }
 
 // Reload implements destination.Reloader. No position is stored until the reload is arranged, so the next owner would find the same.
-func (w *Writer) Reload() { w.lacking, w.progress.Position = true, nil }
+func (w *Writer) Reload() { w.lacking, w.progress.Position, w.progress.DeletedTS = true, nil, 0 }
 
 // Begin implements destination.Writer. A seek takes keys back, and a change adds some, so a watermark holds only within its epoch.
 func (w *Writer) Begin(epoch uint64) {
 	w.withdrawn = w.withdrawn || epoch != w.progress.holdings().Epoch()
 	w.epoch = epoch
+	w.held.piles.Drop() // The stream repeats what its position lacks.
 }
 
 // Write implements destination.Writer.
 func (w *Writer) Write(changes iter.Seq[change.Change]) error {
-	return w.lanes.Write(changes, func(*change.Change) int { return laneRows })
+	var heldErr error
+	err := w.lanes.Write(w.holdRepeats(changes, &heldErr), maxRows)
+	return cmp.Or(err, heldErr)
 }
 
 // Clear is for keys, which no keyed destination takes.
@@ -111,6 +121,9 @@ func (w *Writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.lanes.Drain(); err != nil || checkpoint.Position == nil {
 		return err
 	}
+	if err := w.release(checkpoint); err != nil {
+		return err
+	}
 	w.progress.Position, w.progress.ResumeTS = checkpoint.Position, checkpoint.ResumeTS
 	// The checkpoint may still be the last epoch's, which knows nothing of this one's reloads.
 	caughtUp := w.progress.holdings().Epoch() == w.epoch && checkpoint.ResumeTS >= w.progress.AheadTS
@@ -120,12 +133,8 @@ func (w *Writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.save(); err != nil || !caughtUp {
 		return err
 	}
-	scope, err := w.part.Scope()
-	if err != nil {
-		return err
-	}
 	// The last watermark stays while the copy is not whole. The copy still has every change up to that.
-	isWhole := len(w.sweeps) == 0 && len(w.leftOut) == 0 && (w.IsCache() || !scope.Skipped)
+	isWhole := len(w.sweeps) == 0 && len(w.leftOut) == 0 && (w.IsCache() || !w.part.Scope().Skipped)
 	if isWhole && checkpoint.Watermark != 0 {
 		w.watermark = checkpoint.Watermark
 	}
@@ -139,4 +148,5 @@ func (w *Writer) Close() {
 	if w.lanes.Wait(); w.sweeping != nil {
 		<-w.sweeping.done
 	}
+	w.held.piles.Drop()
 }

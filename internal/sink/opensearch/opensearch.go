@@ -5,7 +5,7 @@
 //   - The driver's state is one document, which is compared and swapped.
 //   - Each document has an external version, so that the server drops a write that is late or repeated. See fence.go.
 //   - An owner writes through an alias of its own, which the next one takes away. So a late write cannot bring back a row whose
-//     delete the server has forgotten.
+//     delete the server has forgotten. Nor can the owner's own writes, since the driver holds each delete until they are past.
 package opensearch
 
 import (

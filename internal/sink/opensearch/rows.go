@@ -50,6 +50,9 @@ func appendAction(dst []byte, op *keyed.Op, to index) []byte {
 	return append(appendVersion(append(dst, `","`+versionField+`":"`...), op.Version), "\"}\n"...)
 }
 
+// ForgetsDeletes implements keyed.Forgetful. The server does so after index.gc_deletes, and when it restarts.
+func (*store) ForgetsDeletes() {}
+
 func (s *store) Apply(ctx context.Context, ops []keyed.Op) (refusals []keyed.Refusal, _ error) {
 	var sent []int
 	size := 0

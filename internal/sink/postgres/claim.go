@@ -206,10 +206,8 @@ func (w *writer) claim() error {
 	if len(w.found) != part.Count || w.found[part.Number].Part != part.Number {
 		return destination.Permanentf("%s does not have one row for each part; choose another table, and seek with a snapshot", t.name+progressSuffix)
 	}
-	scope, err := part.Scope()
-	if err == nil {
-		err = w.loadGaps(scope)
-	}
+	scope := part.Scope()
+	err = w.loadGaps(scope)
 	if err == nil && len(earlier) == 0 && w.adopts && !scope.Skipped {
 		err = w.markAdopted()
 	}

@@ -16,10 +16,7 @@ import (
 const maxSearches = 16
 
 func (w *writer) clear(cleared keys.Share) error {
-	scope, err := w.part.Scope()
-	if err != nil {
-		return err
-	}
+	scope := w.part.Scope()
 	w.gaps.clear(cleared, scope)
 	bounds, mayRepeat := cleared.Bounds(), w.gaps.unswept
 	for some := range slices.Chunk(bounds, len(bounds)/maxSearches+1) {
@@ -64,11 +61,12 @@ func (w *writer) unmark(changes []*change.Change) error {
 	return err
 }
 
-// sweep deletes the part's stale rows. Its stream must owe no row.
-func (w *writer) sweep(territory keys.Share) error {
-	if !w.gaps.unswept {
+// sweep deletes the part's stale rows, once a watermark says that its stream owes none.
+func (w *writer) sweep(watermark uint64) error {
+	if !w.gaps.unswept || watermark == 0 {
 		return nil
 	}
+	territory := w.part.Scope().Territory
 	err := w.table.eachMark(w.ctx, w.conn, func(marked [][]byte) error { return w.apply(deletesOf(within(territory, marked))) })
 	w.gaps.unswept = false
 	return err
@@ -76,9 +74,8 @@ func (w *writer) sweep(territory keys.Share) error {
 
 // evict deletes the part's stale rows that have a unique value which one of changes needs.
 func (w *writer) evict(changes []*change.Change) (evicted bool, _ error) {
-	scope, err := w.part.Scope()
-	if err != nil || !w.gaps.unswept {
-		return false, err
+	if !w.gaps.unswept {
+		return false, nil
 	}
 	var rivals [][]byte
 	if refused, err := w.attempt(func() (err error) {
@@ -87,7 +84,7 @@ func (w *writer) evict(changes []*change.Change) (evicted bool, _ error) {
 	}); refused != nil || err != nil {
 		return false, err
 	}
-	doomed := deletesOf(within(scope.Territory, rivals))
+	doomed := deletesOf(within(w.part.Scope().Territory, rivals))
 	if refused, err := w.try(doomed, nil); refused != nil || err != nil { // A row that cannot go may yet be overwritten.
 		return false, err
 	}

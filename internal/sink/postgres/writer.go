@@ -156,15 +156,12 @@ func (w *writer) commit(checkpoint destination.Checkpoint) error {
 		return nil
 	}
 	w.inTransaction, w.committed = false, checkpoint
-	scope, err := w.part.Scope()
-	if err == nil && checkpoint.Watermark != 0 {
-		err = w.sweep(scope.Territory)
-	}
+	err := w.sweep(checkpoint.Watermark)
 	if err == nil {
 		err = w.settle(checkpoint.Watermark)
 	}
 	if err == nil {
-		checkpoint.Watermark, err = w.storeGaps(checkpoint, scope)
+		checkpoint.Watermark, err = w.storeGaps(checkpoint, w.part.Scope())
 	}
 	if err != nil {
 		return err

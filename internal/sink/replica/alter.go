@@ -27,6 +27,9 @@ type alteration struct {
 func (w *writer) plan(old *Table, source *fairfeedv1.Table) (a alteration, err error) {
 	a.lost = slices.DeleteFunc(slices.Clone(old.PhysicalIDs), func(id int64) bool { return w.sources[id] == source })
 	a.next = w.designFor(source, old, !old.has(rowIDColumnID))
+	if a.next, err = w.loosen(old, a.next, source); err != nil {
+		return a, err
+	}
 	unwidened := w.unwidened(source, old, a.next)
 	a.reshaped, a.unmarks = reshaped(old, unwidened), old.Key != "" && w.conn.Digest(old) != w.conn.Digest(unwidened)
 	a.empty = len(a.lost) == len(old.PhysicalIDs) || w.reloads(source) && a.reshaped

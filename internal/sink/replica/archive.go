@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -22,6 +23,38 @@ func (w *writer) keeps(old *Table, source *fairfeedv1.Table) bool {
 // fitsArchive reports whether a table's rows can stay in it. Another table's columns have ids of their own, and so have its rows.
 func fitsArchive(old *Table, a alteration) bool {
 	return !needsRows(old, a.next) && (old.ID == a.next.ID || !a.reshaped && !old.has(rowIDColumnID))
+}
+
+// loosen returns next without the keys and the NOT NULLs that an archive's table lacks so far.
+// The source has checked those only against the rows that it still has.
+func (w *writer) loosen(old, next *Table, source *fairfeedv1.Table) (*Table, error) {
+	if !w.turn.Skips.Any() {
+		return next, nil
+	}
+	loose := *next
+	loose.Columns, loose.Indexes = slices.Clone(next.Columns), slices.Clone(next.Indexes)
+	for i, c := range loose.Columns {
+		loose.Columns[i].NotNull = c.NotNull && (!old.has(c.ID) || old.Column(c.ID).NotNull)
+	}
+	key := slices.IndexFunc(next.Indexes, func(index Index) bool { return index.Name == next.Key })
+	for i := range loose.Indexes {
+		index := &loose.Indexes[i]
+		holds := func(former Index) bool { return former.Unique && slices.Equal(former.Parts, index.Parts) }
+		if i == key || slices.ContainsFunc(old.Indexes, holds) {
+			continue
+		}
+		if index.Primary { // MySQL reserves that one's name.
+			index.Name, loose.Indexes[key].Primary = ownName(source, "primary_key"), true
+		}
+		index.Primary, index.Unique = false, false
+	}
+	if reflect.DeepEqual(&loose, next) {
+		return next, nil
+	}
+	if filled, err := hasRows(w.conn, old.Name); err != nil || !filled {
+		return next, err
+	}
+	return &loose, nil
 }
 
 // archive deals with the tables that are due and not wanted, before any could be dropped or overwritten.

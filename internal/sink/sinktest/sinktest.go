@@ -30,12 +30,12 @@ func Part(session uint64) destination.Part {
 		Source: Source, Generation: 1, Count: 1, Session: session,
 		Report: func(error) {}, Pace: new(destination.Pace), Memory: budget.New(0),
 		Unrouted: func(database, table string) (string, string) { return database, table },
+		Scope: func() destination.Scope {
+			return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}
+		},
 		Catalog: destination.Catalog{
-			Confirm:  func(context.Context) error { return nil },
-			Followed: func(context.Context) (own, others keys.Set, _ error) { return keys.Set{keys.Everything}, nil, nil },
-			Scope: func() (destination.Scope, error) {
-				return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}, nil
-			},
+			Confirm:        func(context.Context) error { return nil },
+			Epoch:          func() (uint64, error) { return 0, nil },
 			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
 			Owed:           func(context.Context) (keys.Set, error) { return nil, nil },
 			NoteAllSeen:    func(context.Context) error { return nil },

@@ -15,10 +15,7 @@ func (w *writer) Define(schema destination.Schema) error {
 		return err
 	}
 	w.decoder = schema.Decoder
-	all, voided, err := w.part.Voided(schema)
-	if err != nil {
-		return err
-	}
+	all, voided := w.part.Voided(schema)
 	// The schema takes every part's rows away, so a clear must first tell the receiver that its copy is no longer whole.
 	if schema.Lead && len(voided.Bounds()) == 0 {
 		voided = keys.Share{Ranges: all}

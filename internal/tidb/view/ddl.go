@@ -13,6 +13,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
+const conditionMoved = "another column now has a name that --where tests"
+
 // move is what a commit does to a table that it leaves in the store.
 type move struct {
 	// before has no table if this one comes. byName is what the list says of it afterwards.
@@ -22,8 +24,10 @@ type move struct {
 	// holder had its name until now, if another did. isReplaced says that another now has the name of before.
 	holder     view
 	isReplaced bool
-	// isRestored says that the commit is a flashback or a restore.
-	isRestored bool
+	// lenders had some of its partitions.
+	lenders []view
+	// isNew says that the table is created, and isRestored that the commit is a flashback or a restore.
+	isNew, isRestored bool
 	// source says whose rows it has, if it needs any other rules than those of its name.
 	source string
 }
@@ -58,7 +62,7 @@ func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move
 			if c.After == nil {
 				continue
 			}
-			m, holder := move{byName: r.of(c.After), isRestored: c.Replaced}, holders[nameOf(c.After)]
+			m, holder := move{byName: r.of(c.After), isNew: c.Before == nil && !c.Snapshot, isRestored: c.Replaced}, holders[nameOf(c.After)]
 			if c.Before != nil {
 				m.before = was(c.Before)
 				m.isReplaced = m.before.name != m.byName.name && taken[m.before.name]
@@ -66,22 +70,21 @@ func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move
 			if holder != nil && holder != c {
 				m.holder = was(holder.Before)
 			}
-			var lenders []view
 			for _, id := range schema.PhysicalIDs(c.After) {
 				if owner := owners[id]; owner != nil && owner != c.Before {
-					lenders = append(lenders, was(owner))
+					m.lenders = append(m.lenders, was(owner))
 				}
 			}
-			isToolsSwap := !r.spec.StopsAtSwaps && m.holder.allowed && holder.After != nil && leftover.MatchString(nameOf(holder.After))
-			if r.inherit(&m, c, lenders, gone, isToolsSwap); !yield(m) {
+			isToolsSwap := !r.spec.StopsAtSwaps && !c.Replaced && m.holder.allowed && holder.After != nil && leftover.MatchString(nameOf(holder.After))
+			if r.inherit(&m, c, gone, isToolsSwap); !yield(m) {
 				return
 			}
 		}
 	}
 }
 
-// inherit sets m.heir. lenders had some of its partitions.
-func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, gone func() []view, isToolsSwap bool) {
+// inherit sets m.heir.
+func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, isToolsSwap bool) {
 	before, entry, unknown := m.before, terms(m.byName.entry), ""
 	from := func(source view, how pairing, verb string) {
 		if r.pass(source, c.After, entry, how); source.name != m.byName.name {
@@ -112,18 +115,24 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, lenders []view, gone
 		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
 	case before.shadowOf == m.byName.name && isToolsSwap: // The one exception: nothing shows where its rows are from.
 		from(m.holder, asCopied, "")
+	case !before.allowed && before.entry.Waits == "" && !r.withholds && m.isReplaced && leftover.MatchString(m.byName.name):
+		// The wildcard that matches a tool's leftover table has sent the same values from its shadow table.
 	case !before.allowed || before.shadowOf != "":
 		unknown = m.source + ", which is not sent"
 	case !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
 		entry.Listed = true
 	}
-	for _, lender := range lenders {
+	hasWaited := before.entry.GetWaits() != "" // Rows that wait do so in any table that gets them.
+	for _, lender := range m.lenders {
+		hasWaited = hasWaited || lender.entry.Waits != ""
 		if from(lender, asCopied, "it has got rows of "); !lender.allowed || lender.shadowOf != "" {
 			unknown = m.source + ", which is not sent"
 		}
 	}
-	if unknown != "" && r.withholds {
+	if unknown != "" && (r.withholds || hasWaited) {
 		entry.Waits = unknown
+	} else if before.allowed && before.testsOthersIn(c.After) {
+		entry.Waits = conditionMoved
 	}
 	// Whether any table may come or a command names this one, it must not bring a withheld column under another name.
 	if self := r.list.formerSelf(c.After); unknown != "" && m.holder.table != nil {
@@ -259,7 +268,11 @@ func (m move) checkReveals() error {
 	case !v.allowed || what == "":
 		return nil
 	case !m.heir.allowed:
-		return v.errorf("%s; %s%s to send it, or %s", m.heir.entry.Waits, remedy, tableFlag("--add-table", v.name), tableFlag("--remove-table", v.name))
+		name := v.name
+		if m.heir.entry.Waits == conditionMoved {
+			name = cmp.Or(v.shadowOf, name)
+		}
+		return v.errorf("%s; %s%s to send it, or %s", m.heir.entry.Waits, remedy, tableFlag("--add-table", name), tableFlag("--remove-table", name))
 	case m.source != "" || len(v.revealedColumns(m.heir)) == 0:
 		return v.errorf("%s, so %s would no longer be left out; %s%s to send it under the rules of both, "+
 			"or --columns '%s: *' --where '%[5]s: TRUE' to send it whole", cmp.Or(m.source, "it has another's rules"), what, remedy, tableFlag("--add-table", v.name), spell(v.name))

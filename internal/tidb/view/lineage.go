@@ -32,7 +32,7 @@ func (r *Rules) RulesTS() uint64 { return r.list.lineage.GetRulesTs() }
 // migrating returns rules whose lineage answers up to ts.
 func (r *Rules) migrating(ts uint64) *Rules {
 	rules, l := *r, *r.list
-	rules.list, l.ts, l.trusted = &l, ts, ts
+	rules.list, l.ts = &l, ts
 	return &rules
 }
 

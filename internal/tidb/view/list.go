@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,18 +16,19 @@ import (
 )
 
 const (
-	// MaxListBytes leaves room for the rules beside the list, in one record of etcd.
-	MaxListBytes    = 768 << 10
+	// maxListBytes leaves room for the rules beside the list, in one record of etcd.
+	maxListBytes    = 768 << 10
 	maxDecodedBytes = 64 << 20
 )
 
 // list is a decoded AllowList. It answers for the times from since on, and has settled the DDLs up to ts.
 type list struct {
-	since, ts, trusted uint64
-	byName             map[tableName]*catalogv1.ListedTable
-	byID               map[int64]*catalogv1.ListedTable
-	past               map[int64][]*catalogv1.ListedTable
-	awaited            map[string]bool
+	since, ts uint64
+	byName    map[tableName]*catalogv1.ListedTable
+	byID      map[int64]*catalogv1.ListedTable
+	past      map[int64][]*catalogv1.ListedTable
+	awaited   map[string]bool
+	former    []*catalogv1.FormerRules
 	// lineage is set until rules that narrow have a list of their own. It then answers in the list's place.
 	lineage *catalogv1.Lineage
 }
@@ -44,7 +46,7 @@ func (r *Rules) decodeList() (*list, error) {
 		return l, l.decodeLineage(r.spec.Lineage)
 	}
 	err := decompress(r.spec.List, stored)
-	l.since, l.ts, l.trusted = stored.SinceTs, stored.Ts, stored.TrustedTs
+	l.since, l.ts, l.former = stored.SinceTs, stored.Ts, stored.Former
 	for _, entry := range stored.Tables {
 		if l.byName[entry.Name] = entry; entry.Id != 0 {
 			l.byID[entry.Id] = entry
@@ -70,17 +72,25 @@ func decompress(encoded []byte, into proto.Message) error {
 	return nil
 }
 
+// spareCompressor saves a megabyte for each list. A sync.Pool would lose it to a collection, or keep it for another core.
+var spareCompressor atomic.Pointer[flate.Writer]
+
 func compress(stored *catalogv1.AllowList) ([]byte, error) {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(stored)
 	if err != nil {
 		return nil, err
 	}
 	var encoded bytes.Buffer
-	compressor, _ := flate.NewWriter(&encoded, flate.DefaultCompression) // The level is valid.
+	compressor := spareCompressor.Swap(nil)
+	if compressor == nil {
+		compressor, _ = flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
+	}
+	defer spareCompressor.Store(compressor)
+	compressor.Reset(&encoded)
 	_, err = compressor.Write(data)
-	if err = cmp.Or(err, compressor.Close()); encoded.Len() > MaxListBytes || len(data) > maxDecodedBytes {
+	if err = cmp.Or(err, compressor.Close()); encoded.Len() > maxListBytes || len(data) > maxDecodedBytes {
 		return nil, fmt.Errorf("the list of its %d tables is over the limit of %d bytes; admit most of them with --new-tables, "+
-			"or share them among several subscriptions", len(stored.Tables), MaxListBytes)
+			"or share them among several subscriptions", len(stored.Tables), maxListBytes)
 	}
 	return encoded.Bytes(), err
 }
@@ -90,11 +100,15 @@ func (r *Rules) SettledTS() uint64 { return r.list.ts }
 
 // Settle returns a list that has settled the DDLs up to ts, which must have passed Check.
 func Settle(list []byte, ts uint64) ([]byte, error) {
+	return rewrite(list, func(stored *catalogv1.AllowList) { stored.Ts = max(stored.Ts, ts) })
+}
+
+func rewrite(list []byte, edit func(*catalogv1.AllowList)) ([]byte, error) {
 	stored := new(catalogv1.AllowList)
 	if err := decompress(list, stored); err != nil {
 		return nil, err
 	}
-	stored.Ts = max(stored.Ts, ts)
+	edit(stored)
 	return compress(stored)
 }
 
@@ -115,19 +129,29 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 		}
 	}
 	name := nameOf(table)
-	if entry := r.list.byName[name]; entry != nil {
-		return entry
+	own := r.list.byName[name]
+	original := r.list.byName[r.originalOf(name)]
+	if original == nil || own != nil && r.tables().Spells(splitName(name)) {
+		return cmp.Or(own, noEntry)
 	}
-	if original := r.list.byName[r.originalOf(name)]; original != nil {
-		return &catalogv1.ListedTable{ColumnsOf: original.ColumnsOf, WhereOf: original.WhereOf, Aliases: original.Aliases}
+	// A tool's table has its original's terms, whatever an earlier table has left under its name.
+	entry := terms(cmp.Or(own, noEntry))
+	entry.Waits = cmp.Or(entry.Waits, original.Waits)
+	entry.ColumnsOf, entry.WhereOf = union(entry.ColumnsOf, original.ColumnsOf), union(entry.WhereOf, original.WhereOf)
+	for _, alias := range original.Aliases {
+		addAlias(entry, alias.Column, alias.As)
 	}
-	return noEntry
+	return entry
+}
+
+func union(a, b []tableName) []tableName {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // terms returns a copy of all that an entry says of what is sent.
 func terms(entry *catalogv1.ListedTable) *catalogv1.ListedTable {
 	return &catalogv1.ListedTable{
-		Listed: entry.Listed, Waits: entry.Waits,
+		Listed: entry.Listed, Waits: entry.Waits, Hides: slices.Clone(entry.Hides),
 		ColumnsOf: slices.Clone(entry.ColumnsOf), WhereOf: slices.Clone(entry.WhereOf), Aliases: slices.Clone(entry.Aliases),
 	}
 }

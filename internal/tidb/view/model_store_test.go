@@ -19,7 +19,7 @@ var (
 	modelColumns = []string{"p", "q", "s", "t"}
 )
 
-// Every table has the columns id and tenant, which no DDL touches. Each value in the others is a number of its own.
+// Every table has the columns id, which is always 1, and tenant. DDLs may only swap their names. Each value in the others is a number of its own.
 const tenantID, firstColumnID = 2, 3
 
 type modelRow struct {
@@ -56,13 +56,21 @@ func (t *modelTable) column(name string) *fairfeedv1.Column {
 	return nil
 }
 
+// tenantOf returns a row's value in the column that has that name now.
+func (t *modelTable) tenantOf(r modelRow) int64 {
+	if t.column("tenant").Id != tenantID {
+		return 1
+	}
+	return r.tenant
+}
+
 // cells calls use with each value.
 func (t *modelTable) cells(use func(column string, tenant, value int64)) {
 	for _, id := range schema.PhysicalIDs(t.Table) {
 		for _, r := range t.rows[id] {
 			for _, column := range t.ownColumns() {
 				if value := r.values[column.Id]; value != 0 {
-					use(column.Name, r.tenant, value)
+					use(column.Name, t.tenantOf(r), value)
 				}
 			}
 		}
@@ -97,6 +105,8 @@ type modelStore struct {
 	log     []string
 	// restoredTS is where the last flashback went.
 	restoredTS uint64
+	// movesTenant lets DDLs give that name to another column.
+	movesTenant bool
 }
 
 func pick[T any](s *modelStore, all []T) T { return all[s.IntN(len(all))] }
@@ -175,6 +185,9 @@ func sketchOf(t *fairfeedv1.Table) (text string) {
 	if t == nil {
 		return "none"
 	}
+	if t.Columns[0].Name == "tenant" {
+		text = " tenant=1"
+	}
 	for _, column := range t.Columns[firstColumnID-1:] {
 		text += fmt.Sprintf(" %s=%d", column.Name, column.Id)
 	}
@@ -197,6 +210,8 @@ func (s *modelStore) alter(t *modelTable) {
 	t, own, name := t.clone(), t.ownColumns(), pick(s, modelColumns)
 	column := t.column(pick(s, own).Name)
 	switch taken, kind := t.column(name), s.IntN(5); {
+	case s.movesTenant && s.IntN(2) == 0:
+		t.Columns[0].Name, t.Columns[1].Name = t.Columns[1].Name, t.Columns[0].Name
 	case kind == 0 && len(own) > 1:
 		t.Columns = slices.DeleteFunc(t.Columns, func(c *fairfeedv1.Column) bool { return c == column })
 	case kind == 1: // A conversion, which may rename it too.

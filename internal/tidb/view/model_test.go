@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -24,6 +25,9 @@ var (
 	histories = flag.Int("histories", 1000, "how many random histories the model plays")
 	firstSeed = flag.Uint64("first-history", 1, "the seed of the first")
 )
+
+// firstMovingSeed begins the histories in which the name that conditions test may go to another column.
+const firstMovingSeed = 100_000_000
 
 // The oracle follows values, and not tables. It reads the rules by names alone, and never the list.
 //
@@ -59,6 +63,8 @@ type modelValue struct {
 	names   []string
 	lives   []int64
 	movedTS uint64
+	// tenant is its row's. Another column of that name moves it as another table would.
+	tenant int64
 }
 
 type model struct {
@@ -75,6 +81,8 @@ type model struct {
 	// The stream is at position. The store has its history from horizon on.
 	position, horizon uint64
 	counts            map[string]int
+	// sent has the times and ids of the tables that streams have sent, since the last change of rules or loss of history.
+	sent map[[2]uint64]bool
 }
 
 func (m *model) failf(format string, args ...any) {
@@ -141,7 +149,10 @@ func (m *model) markSince(since func(*modelValue) uint64) {
 				}
 				v.lives = append(v.lives, t.life)
 			}
-			if !slices.Contains(v.names, t.fullName()) {
+			if v.tenant != 0 && v.tenant != tenant {
+				v.movedTS = m.now()
+			}
+			if v.tenant = tenant; !slices.Contains(v.names, t.fullName()) {
 				v.names = append(v.names, t.fullName())
 			}
 			at := place{table: t.fullName(), column: column, tenant: tenant, since: since(v)}
@@ -183,6 +194,9 @@ func (m *model) fill(t, source *modelTable, isTools bool) {
 	isPublic := !isTools && m.mayTake(t.fullName())
 	for _, from := range rows[:min(len(rows), 4)] {
 		r := modelRow{from.tenant, make(map[int64]int64)}
+		if source != nil {
+			r.tenant = source.tenantOf(from)
+		}
 		for i, column := range columns {
 			value := new(modelValue)
 			if source != nil && !isPublic {
@@ -309,7 +323,7 @@ func (m *model) shown(stream *Stream, t *modelTable, ids []int64) (values []int6
 	var encoded []byte
 	for _, id := range ids {
 		for _, r := range t.rows[id] {
-			value := binary.AppendVarint(append(binary.AppendVarint([]byte{8}, tenantID), 8), r.tenant)
+			value := binary.AppendVarint(append(binary.AppendVarint([]byte{8, 2, 8, 2, 8}, tenantID), 8), r.tenant)
 			for _, column := range t.ownColumns() {
 				value = binary.AppendVarint(append(binary.AppendVarint(append(value, 8), column.Id), 8), r.values[column.Id])
 			}
@@ -325,7 +339,7 @@ func (m *model) shown(stream *Stream, t *modelTable, ids []int64) (values []int6
 		for rest := c.Value; len(rest) > 1; {
 			column, n := binary.Varint(rest[1:])
 			value, size := binary.Varint(rest[n+2:])
-			if rest = rest[n+2+size:]; column != tenantID && value != 0 {
+			if rest = rest[n+2+size:]; column >= firstColumnID && value != 0 {
 				values = append(values, value)
 			}
 		}
@@ -373,7 +387,9 @@ func (m *model) read(to uint64) error {
 			}
 		}
 		visible, err := stream.Alter(step.TS, m.effects(step))
-		if err != nil {
+		if err != nil && strings.Contains(err.Error(), noColumns) && m.movesTenant { // Only there can a flashback rename them all.
+			return err
+		} else if err != nil {
 			m.failf("at %d: %v", step.TS, err)
 		}
 		scanned := make(map[int64]bool)
@@ -384,6 +400,7 @@ func (m *model) read(to uint64) error {
 		}
 		isWrite := len(step.Changes) == 0 || strings.Contains(m.logAt(step.TS), "flashback")
 		for _, t := range m.states[step.TS].tables {
+			m.checkRepeats(step.TS, t, stream.Shows(schema.PhysicalIDs(t.Table)[0]))
 			for _, value := range m.shown(stream, t, schema.PhysicalIDs(t.Table)) {
 				if m.counts["values read"]++; m.isSecret(value, step.TS) {
 					m.failf("at %d, %s sends a secret of %v", step.TS, t.fullName(), m.values[value].places)
@@ -396,6 +413,19 @@ func (m *model) read(to uint64) error {
 		m.position = step.TS
 	}
 	return nil
+}
+
+// checkRepeats fails if a replay under the same rules lacks a table that was sent then, and the status does not say so.
+func (m *model) checkRepeats(ts uint64, t *modelTable, isSent bool) {
+	at := [2]uint64{ts, uint64(t.Id)}
+	if m.sent[at] {
+		if m.counts["tables replayed"]++; !isSent {
+			if m.counts["tables that a replay lacked"]++; m.rules.Status(nil, nil).Skipped[t.fullName()] <= ts {
+				m.failf("at %d, a replay lacks %s in silence", ts, t.fullName())
+			}
+		}
+	}
+	m.sent[at] = m.sent[at] || isSent
 }
 
 func (m *model) logAt(ts uint64) string {
@@ -428,7 +458,8 @@ func (m *model) checkNoneIsMissed() {
 	if m.counts["tables that waited"] += len(status.Waiting); len(sent)+len(status.Waiting)+len(status.Shadows) != len(matched) {
 		m.failf("of %d tables, %d are sent, and the status has %v", len(matched), len(sent), status)
 	}
-	if slices.ContainsFunc(status.Shadows, func(name string) bool { return !strings.Contains(name, "._") }) || !m.needsList() && len(sent) < len(matched) {
+	if slices.ContainsFunc(status.Shadows, func(name string) bool { return !strings.Contains(name, "._") }) ||
+		!m.needsList() && !m.movesTenant && len(sent) < len(matched) {
 		m.failf("it does not send %v", status)
 	}
 }
@@ -479,7 +510,9 @@ func (m *model) command(given Spec, from uint64) error {
 	if isSeek && !resolved.HistoryLost && len(resolved.NewlySent) > 0 {
 		m.failf("a seek sends more")
 	}
-	m.store(spec, resolved.List, nil)
+	if m.store(spec, resolved.List, nil); !isSeek || resolved.HistoryLost {
+		m.sent = make(map[[2]uint64]bool)
+	}
 	if command.Former != nil && !resolved.HistoryLost {
 		m.checkOnlyNamedAreSent(given, resolved)
 	}
@@ -530,17 +563,28 @@ func printedName(line string) string {
 	return strings.FieldsFunc(line, func(r rune) bool { return r == ':' || r == ' ' })[0]
 }
 
-// publish makes public what a command has printed: the values that those tables send, and those that they or their namesakes have lost.
+// publish makes public what a command has printed: the values that those tables send, and those that they have lost.
 func (m *model) publish(resolved Resolution) {
 	stream := NewStream(m.rules, false)
 	_, _ = stream.Alter(m.now(), m.effects(m.trail(m.now(), m.now())[0]())) // read meets any error again.
 	for _, line := range resolved.NewlySent {
 		name := printedName(line)
 		t := m.find(name)
-		if strings.HasSuffix(line, "in its last changes") || strings.HasSuffix(line, "that is sent") { // No stream shows it now.
+		if strings.HasSuffix(line, "in its last changes") { // No stream shows it now, and only rows are printed so.
 			for _, v := range m.values {
-				v.places = slices.DeleteFunc(v.places, func(at place) bool { return slices.Contains(v.names, name) && at.table != name })
+				v.places = slices.DeleteFunc(v.places, func(at place) bool {
+					return slices.Contains(v.names, name) && at.table != name && at.rule == "where"
+				})
 			}
+			continue
+		}
+		if strings.HasSuffix(line, "that is sent") { // Just the values in the printed columns may enter such a table.
+			printed := strings.Split(line[strings.Index(line, "(")+1:strings.Index(line, ")")], ", ")
+			t.cells(func(column string, _, value int64) {
+				m.values[value].places = slices.DeleteFunc(m.values[value].places, func(at place) bool {
+					return at.rule == "columns" && slices.Contains(printed, column) || at.rule != "columns" && at.table != name
+				})
+			})
 			continue
 		}
 		m.grantedLives[t.life] = true
@@ -554,7 +598,7 @@ func (m *model) publish(resolved Resolution) {
 			delete(withheld, value)
 		}
 		for value, v := range m.values {
-			if (slices.Contains(v.lives, t.life) || slices.Contains(v.names, t.fullName())) && !withheld[int64(value)] {
+			if slices.Contains(v.lives, t.life) && !withheld[int64(value)] {
 				v.places = nil
 			} else if slices.Contains(v.lives, t.life) { // Only its columns and rows are still withheld.
 				v.places = slices.DeleteFunc(v.places, func(at place) bool { return at.rule == "table" })
@@ -602,6 +646,8 @@ var (
 	advisedColumn = regexp.MustCompile(`^table "(\w+)"."(\w+)": (?:its column "(\w+)"|it has every column)`)
 )
 
+const noColumns = "--columns leaves it none"
+
 // mend does as an error says, and as those of the commands do, until one succeeds.
 func (m *model) mend(problem error) {
 	var given Spec
@@ -612,6 +658,8 @@ func (m *model) mend(problem error) {
 			for _, keep := range advice[:len(advice)/2] {
 				answers = append(answers, pick(&m.modelStore, []string{"", "-"})+keep[2])
 			}
+		} else if advice != nil && strings.Contains(problem.Error(), noColumns) && m.IntN(2) == 0 {
+			given.Columns = Merge(given.Columns, []string{advice[0][2] + ": id, tenant"})
 		} else if advice != nil {
 			choice := pick(&m.modelStore, advice)
 			given.Tables = filter.Append(given.Tables, []string{map[string]string{"remove": "-"}[choice[1]] + choice[2]})
@@ -620,8 +668,7 @@ func (m *model) mend(problem error) {
 		} else if advice != nil {
 			given.Columns = Merge(m.spec.Columns, []string{"!" + advice[3] + "*"})
 		} else {
-			m.counts["stops with no remedy that the model knows"]++
-			return
+			m.failf("it names no remedy: %v", problem)
 		}
 		whole := given
 		whole.Tables = filter.Append(given.Tables, answers)
@@ -689,55 +736,81 @@ func (m *model) run() {
 
 func playHistory(seed uint64, counts map[string]int, fatalf func(string, ...any)) {
 	m := &model{fatalf: fatalf, seed: seed, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
-	m.Rand = rand.New(rand.NewPCG(seed, 59))
+	m.Rand, m.movesTenant = rand.New(rand.NewPCG(seed, 59)), seed >= firstMovingSeed
 	m.run()
 }
 
 func TestHistoriesThatOnceLeaked(t *testing.T) {
 	for name, seed := range map[string]uint64{
-		"a flashback returns a released column":                 205815,
-		"a table is renamed to a shadow table's name":           301155,
-		"a flashback undoes a rename and a new id":              309156,
-		"a flashback undoes a swap of columns and a new id":     323968,
-		"rules that begin to withhold replay an earlier table":  364814,
-		"a replay reaches the shadow table of one that is gone": 376257,
-		"a replay begins just before a flashback":               380297,
-		"rules come to match a table that is gone":              447048,
+		"a flashback returns a released column":                   205815,
+		"a table is renamed to a shadow table's name":             301155,
+		"a flashback undoes a rename and a new id":                309156,
+		"a flashback undoes a swap of columns and a new id":       323968,
+		"rules that begin to withhold replay an earlier table":    364814,
+		"a replay reaches the shadow table of one that is gone":   376257,
+		"a replay begins just before a flashback":                 380297,
+		"rules come to match a table that is gone":                447048,
+		"a leftover table has a column that was withheld":         704991,
+		"a table outside the rules is admitted":                   715078,
+		"a replay reaches a shadow table's renamed column":        753739,
+		"a replay reaches a replaced table's renamed column":      756653,
+		"a list is widened after a column was dropped":            759888,
+		"a consumer goes back to before a seek over lost history": 777355,
+		"a replay reaches an earlier table of a spelt name":       789945,
+		"a flashback looks like a tool's swap":                    795495,
+		"a replay lacks a table that is excluded later":           1159956,
+		"an earlier table has had a shadow table's name":          1308757,
+		"a shadow table's original has gone":                      4521169,
+		"an earlier table has had a leftover table's name":        2016860,
 	} {
 		t.Run(name, func(t *testing.T) { playHistory(seed, make(map[string]int), t.Fatalf) })
 	}
 }
 
-func failureOf(seed uint64) error {
-	wrong := make(chan error, 1)
-	go func() {
-		defer close(wrong)
-		playHistory(seed, make(map[string]int), func(format string, args ...any) {
-			wrong <- fmt.Errorf(format, args...)
-			runtime.Goexit()
-		})
-	}()
-	return <-wrong
-}
-
-func TestAReplayAfterDDLsAndCommandsLeaksNothing(t *testing.T) {
-	for _, seed := range []uint64{715078, 753739, 756653, 759888, 777355, 789945, 795495} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { testtool.KnownIssue(t, "replays-leak-in-rare-histories", failureOf(seed)) })
+func TestAConditionThatMovesLeaksNothing(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{270, 738, 1323, 1856, 1859, 2547, 2692, 5212, 20044, 20711, 28717, 171178} // These have failed.
+	for seed := range uint64(200) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		playHistory(firstMovingSeed+seed, make(map[string]int), t.Fatalf)
 	}
 }
 
-func TestAnOnlineSchemaChangeNeverStopsAStream(t *testing.T) {
-	testtool.KnownIssue(t, "online-change-stops-in-a-rare-history", failureOf(704991))
+func TestASeekKeepsALeftoverTableThatWasSent(t *testing.T) {
+	for _, seed := range []uint64{155079, 158007} {
+		var wrong error
+		var history sync.WaitGroup
+		history.Go(func() {
+			playHistory(firstMovingSeed+seed, make(map[string]int), func(format string, args ...any) {
+				wrong = fmt.Errorf(format, args...)
+				runtime.Goexit()
+			})
+		})
+		if history.Wait(); wrong != nil && !strings.Contains(wrong.Error(), "a replay lacks shop._cards_del") {
+			t.Fatal(wrong)
+		}
+		testtool.KnownIssue(t, "leftover-table-waits-after-a-seek", wrong)
+	}
 }
 
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
-	const lanes = 4
-	for lane := range uint64(lanes) {
+	lanes := uint64(runtime.GOMAXPROCS(0))
+	for lane := range lanes {
 		t.Run(fmt.Sprint(lane), func(t *testing.T) {
 			t.Parallel()
 			counts := make(map[string]int)
 			for seed := *firstSeed + lane; seed < *firstSeed+uint64(*histories); seed += lanes {
-				playHistory(seed, counts, t.Fatalf)
+				// A history that fails ends only its own goroutine, so that the lane plays on.
+				var history sync.WaitGroup
+				history.Go(func() {
+					playHistory(seed, counts, func(format string, args ...any) {
+						t.Errorf(format, args...)
+						runtime.Goexit()
+					})
+				})
+				history.Wait()
 			}
 			t.Log(counts)
 		})

@@ -42,12 +42,16 @@ func isToolsTable(name tableName) bool {
 	return strings.Contains(name, "\x00_") && toolsTable.MatchString(name)
 }
 
-// originalOf returns the allowed table for which a tool would use that name, or "". A name that a rule has is no tool's.
+// originalOf returns the table for which a tool would use that name, or "". A name that a rule has is no tool's.
 func (r *Rules) originalOf(name tableName) tableName {
 	if !isToolsTable(name) || r.excludes(name) || len(r.plain[name]) > 0 {
 		return ""
 	}
-	return findOriginal(name, func(original tableName) bool { return r.allows(original, r.list.byName[original]) })
+	return findOriginal(name, func(original tableName) bool {
+		// Where a wildcard sends a tool's tables, they must wait with their original.
+		entry := r.list.byName[original]
+		return r.allows(original, entry) || !r.withholds && entry.GetWaits() != ""
+	})
 }
 
 // findOriginal takes the name of a tool's table, and returns the first that it may stand for and that fits, or "".

@@ -13,8 +13,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-const notListedThen = "it was not listed at the time"
-
 // Command is a create, a change or a seek.
 type Command struct {
 	// Former is the rules that it replaces, which for a seek are the same. It is nil for a create.
@@ -56,8 +54,10 @@ type version struct {
 	isKnown, isTracked bool
 	// isRestored says that a flashback has put it in place.
 	isRestored bool
-	// endsExcluded says that a later version is excluded, and endsNarrower that the last has a newly withheld column.
-	endsExcluded, endsNarrower bool
+	// endsExcluded says that a later version is excluded, and hasLent that another table has got some of its rows.
+	endsExcluded, hasLent bool
+	// testsOthers says that the conditions name other columns in it than in a later version.
+	testsOthers bool
 }
 
 // resolver makes the list of rules. Until admit, each entry says what the former rules would do if they followed the DDLs.
@@ -71,6 +71,8 @@ type resolver struct {
 	// named has the last version that had each name.
 	named      map[tableName]*version
 	start, end uint64
+	// earlier has the rules that answered before the trail, or before the former list.
+	earlier earlier
 }
 
 // Resolve makes the list for a command that sets r, or refuses that. The trail must begin where the first of its
@@ -93,7 +95,9 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 	if err != nil {
 		return Resolution{}, err
 	}
-	s.settlePast(true)
+	for _, v := range slices.Backward(s.ended) {
+		s.settle(v)
+	}
 	s.sortLists()
 	s.List, err = s.encode(awaited)
 	return s.Resolution, err
@@ -125,7 +129,7 @@ func (s *resolver) create(trail Trail) (_ Resolution, err error) {
 		return s.Resolution, err
 	}
 	spec, hasPast := s.rules.spec, s.start < s.end
-	s.ended, s.start = nil, s.end
+	s.ended, s.start, s.earlier = nil, s.end, s.rules.beforeCreate()
 	if s.List, err = s.encode(awaited); err != nil || !hasPast {
 		return s.Resolution, err
 	}
@@ -148,7 +152,16 @@ func (r *Rules) Extend(trail Trail) ([]byte, error) {
 	for _, v := range s.present {
 		v.entry = s.keepSent(r.under(v.table, v.entry))
 	}
-	s.settlePast(false)
+	fixed := make(map[*version]*catalogv1.ListedTable) // Streams may be passing those.
+	for _, v := range slices.Backward(s.ended) {
+		if v.isKnown {
+			fixed[v] = v.entry
+		}
+		s.settle(v)
+	}
+	for v, entry := range fixed {
+		v.entry = entry
+	}
 	return s.encode(slices.Sorted(maps.Keys(r.list.awaited)))
 }
 
@@ -157,15 +170,12 @@ func (s *resolver) follow(trail Trail) {
 	first, former := trail[0](), s.Former
 	s.start, s.end, s.present, s.dropped = first.TS, first.TS, make(map[int64]*version), make(map[int64]*version)
 	s.HistoryLost, s.named = s.start > max(s.CheckedTS, s.PositionTS), make(map[tableName]*version)
+	s.earlier = s.keptRules()
 	for _, c := range first.Changes {
 		v := &version{table: c.After, since: s.start, isKnown: s.start >= former.list.since}
 		v.entry, s.present[c.After.Id], s.named[nameOf(c.After)] = former.At(s.start).entryOf(c.After), v, v
 		if s.start > former.list.ts {
 			s.recall(v)
-		}
-		if former.withholds && !v.isKnown && s.start < former.list.trusted {
-			v.entry = terms(v.entry)
-			v.entry.Waits = notListedThen
 		}
 	}
 	was := func(table *fairfeedv1.Table) view {
@@ -207,13 +217,20 @@ func (s *resolver) take(step Step, moves []move) {
 		}
 		if original := s.named[former.originalOf(m.byName.name)]; original != nil && m.before.table == nil && !isSettled {
 			v.entry = terms(v.entry) // The list may not have that table's terms under its name.
-			former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied)
+			if former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied); !former.withholds && original.until == 0 {
+				v.entry.Waits = cmp.Or(v.entry.Waits, original.entry.Waits)
+			}
 		}
 		isSent := former.under(v.table, v.entry).sent
 		if before := s.present[m.before.table.GetId()]; before != nil {
 			before.next, v.lost, v.isTracked = v, before.lost, before.isTracked || m.before.sent || former.excludes(m.before.name)
 		} else if dropped := s.dropped[v.table.Id]; dropped != nil && dropped.next == nil {
 			dropped.next = v
+		}
+		for _, lender := range m.lenders {
+			if lent := s.present[lender.table.Id]; lent != nil {
+				lent.hasLent = true
+			}
 		}
 		if holder := s.present[m.holder.table.GetId()]; holder != nil && !m.before.sent {
 			holder.replacement, v.lost = v, cmp.Or(holder.lost, v.lost)
@@ -284,12 +301,12 @@ func (s *resolver) admit() error {
 		v.entry = s.release(was)
 		is := s.rules.under(v.table, v.entry)
 		what := is.reveals(was)
-		v.isTracked, v.endsNarrower = v.isTracked || was.sent, len(was.revealedColumns(is)) > 0
+		v.isTracked = v.isTracked || was.sent
 		switch {
 		case !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost:
 			return errLeaves(v.lost, is.name, v.entry.Waits, s.lostBesides(v)...)
 		case !is.sent && is.allowed && !was.allowed && s.rules.withholds && is.shadowOf == "":
-			s.NewlySent = append(s.NewlySent, spell(is.name)+": its rows, should they enter a table that is sent")
+			s.NewlySent = append(s.NewlySent, spell(is.name)+" "+is.sentColumns()+": its rows, should they enter a table that is sent")
 		case !is.sent:
 		case !was.sent || s.HistoryLost:
 			s.NewlySent, s.AddsTables = append(s.NewlySent, is.describe()), true
@@ -344,7 +361,8 @@ func (s *resolver) release(was view) *catalogv1.ListedTable {
 	}
 	was.sent = was.sent || was.table != nil && given.tables().Matches(splitName(name)) && was.entry.GetWaits() == ""
 	entry, own := s.keepSent(was), given.plain[name]
-	if len(own) > 0 || given.tables().Spells(splitName(name)) || given.newTables().Spells(splitName(name)) || !s.rules.withholds && s.givesRules() {
+	admitsAll := !s.rules.withholds && s.givesRules() && (s.Former.withholds || !slices.Equal(s.Former.spec.Where, s.rules.spec.Where))
+	if len(own) > 0 || given.tables().Spells(splitName(name)) || given.newTables().Spells(splitName(name)) || admitsAll {
 		entry.Waits = ""
 	}
 	if slices.ContainsFunc(own, (*rule).hasList) {
@@ -363,57 +381,6 @@ func (s *resolver) release(was view) *catalogv1.ListedTable {
 	return entry
 }
 
-// settlePast withholds from each earlier version what is withheld of the next, and lets it be sent if that has all its rows.
-func (s *resolver) settlePast(knownToo bool) {
-	for _, v := range slices.Backward(s.ended) {
-		v.endsExcluded = v.next != nil && (v.next.endsExcluded || s.rules.excludes(nameOf(v.next.table)))
-		was, isFixed := s.Former.under(v.table, v.entry), v.isKnown && !knownToo
-		if isFixed && was.sent || !s.rules.Narrows() {
-			continue
-		}
-		v.entry = terms(v.entry)
-		v.entry.Listed = v.entry.Listed || was.sent && !isToolsTable(was.name)
-		// A name that is given or confirmed now means the table that has it now.
-		if s.HistoryLost || !was.sent && s.rules.withholds {
-			v.entry.Waits = cmp.Or(v.entry.Waits, notListedThen)
-		}
-		if v.replacement != nil {
-			s.passBack(v.replacement, v, asCopied)
-		}
-		var next view
-		if v.next != nil {
-			if next = s.passBack(v.next, v, asAltered); v.next.isRestored {
-				s.passBack(v.next, v, asRestored)
-			}
-		}
-		switch {
-		case v.endsExcluded && !s.rules.excludes(was.name):
-			v.entry.Waits = "it became a table that is excluded"
-		case next.sent && !isFixed && !isToolsTable(was.name) && (next.name == was.name || !v.isKnown) &&
-			within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(next.table)):
-			v.entry.Listed, v.entry.Waits = true, ""
-		}
-		if is := s.rules.under(v.table, v.entry); s.givesRules() && was.sent && is.sent && !next.sent && is.reveals(was) != "" {
-			s.NewlySent = append(s.NewlySent, spell(is.name)+": "+is.reveals(was)+", in its last changes")
-		}
-	}
-}
-
-func (s *resolver) passBack(from, to *version, how pairing) view {
-	later := s.rules.under(from.table, from.entry)
-	s.rules.pass(later, to.table, to.entry, how)
-	// A column that has been dropped may have been copied to one that is withheld, before any stream knew of that.
-	leftOut := slices.Sorted(maps.Values(later.leftOut()))
-	if to.endsNarrower = to.endsNarrower || from.endsNarrower; len(leftOut) > 0 && (to.endsNarrower || !to.isKnown) && !later.keysOnly {
-		for _, column := range to.table.Columns {
-			if !hasColumn(from.table, column, how) {
-				addAlias(to.entry, column.Name, leftOut[0])
-			}
-		}
-	}
-	return later
-}
-
 // encode stores an entry for each table that the rules alone do not decide, and for each that it must tell from others.
 func (s *resolver) encode(awaited []string) ([]byte, error) {
 	r := s.rules.At(s.end)
@@ -421,10 +388,7 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 	if !r.Narrows() {
 		return compress(stored)
 	}
-	stored.SinceTs, stored.TrustedTs, r.list = s.start, s.Former.list.trusted, newList()
-	if s.givesRules() || s.Differs || s.HistoryLost {
-		stored.TrustedTs = s.end
-	}
+	stored.SinceTs, r.list = s.start, newList()
 	for name, entry := range s.Former.list.byName { // A name outlasts its table, which may be made anew.
 		if kept := s.release(view{name: name, entry: entry}); narrowsMore(kept) || kept.Listed && !r.permits(name) || len(entry.Columns) > 0 {
 			kept.Name, kept.Columns, r.list.byName[name] = name, entry.Columns, kept
@@ -433,9 +397,8 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 	for _, version := range s.last {
 		v := r.under(version.table, version.entry)
 		entry, concerns := v.record(), version.isTracked || r.tables().Matches(splitName(v.name))
-		hadAliases := len(r.list.byName[v.name].GetAliases()) > 0 // A replay may pass a time at which it was followed.
 		switch delete(r.list.byName, v.name); {
-		case hadAliases && len(entry.Aliases) > 0, v.sent && r.withholds, r.excludes(v.name), concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
+		case v.sent && r.withholds, r.excludes(v.name), concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):
 			r.list.byName[v.name] = entry
 		}
@@ -443,9 +406,7 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 	for _, version := range s.ended {
 		v, byName := r.under(version.table, version.entry), r.of(version.table)
 		entry := terms(version.entry)
-		if !v.sent && !version.isKnown && !isToolsTable(v.name) && r.tables().Matches(splitName(v.name)) {
-			entry.Waits = cmp.Or(entry.Waits, notListedThen) // So that statuses can name it.
-		} else if v.sent == byName.sent && len(entry.Aliases) == 0 && (!v.sent || v.reveals(byName)+byName.reveals(v) == "") {
+		if entry.Waits != skipped && v.sent == byName.sent && (!v.sent || v.reveals(byName)+byName.reveals(v) == "") {
 			continue
 		}
 		entry.Name, entry.Id, entry.SinceTs, entry.UntilTs = v.name, v.table.Id, version.since, version.until
@@ -456,7 +417,10 @@ func (s *resolver) encode(awaited []string) ([]byte, error) {
 		return compress(stored)
 	}
 	if encoded, err := encode(); err == nil {
-		return encoded, nil
+		if stored.Former = s.earlier.before(s.start, min(maxFormerBytes, (maxListBytes-len(encoded))/2)); len(stored.Former) == 0 {
+			return encoded, nil
+		}
+		return compress(stored)
 	}
 	// These entries serve only after lost history.
 	maps.DeleteFunc(r.list.byName, func(name tableName, entry *catalogv1.ListedTable) bool { return r.permits(name) && !narrowsMore(entry) })

@@ -54,7 +54,7 @@ func (v view) keptColumns() (ids []int64) {
 }
 
 func (v view) rows(binder *condition.Binder) (r *rows, err error) {
-	r = &rows{table: v.table, whole: !v.keysOnly && len(v.rules) == 0, keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
+	r = &rows{table: v.table, whole: v.isWhole(), keySuffices: v.keysOnly && len(v.rules) == 0 && row.KeyHoldsPrimary(v.table)}
 	r.kept = v.keptColumns()
 	if r.tests, err = v.bind(binder); err != nil {
 		return nil, fmt.Errorf("%w; acknowledge the last checkpoint, and with `subscription change` give it a --where that suits it or --remove-table it; "+

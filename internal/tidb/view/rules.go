@@ -1,11 +1,12 @@
 // Package view decides which tables a subscription sends, and narrows them to some of their columns and rows.
 //
 // What is sent of a table follows from its name and definition, the rules, and an allow-list that only commands write.
-// So every stream that reaches a timestamp agrees on it. Three rules keep that safe:
+// So every stream that reaches a timestamp agrees on it. Four rules keep that safe:
 //
 //  1. If the rules withhold anything of a particular table, only the tables that are listed or permitted are sent.
 //  2. What is withheld stays so through DDLs. Where a table's name alone would say otherwise, streams stop (Check).
 //  3. A command takes the list past such DDLs, and sends more only of what it names (Resolve).
+//  4. Of an earlier version of a table, only what was sent at the time is sent, and what is still in a table that is (settle).
 //
 // No error of this package has a value from a row.
 package view

@@ -22,7 +22,7 @@ type Status struct {
 	Shadows []string
 	// Inherited has the tables and columns that are narrowed under another name than their own.
 	Inherited []string
-	// Skipped has the tables that a replay lacks, each with the time until which it does.
+	// Skipped has the tables and columns that a replay lacks, each with the time until which it does.
 	Skipped map[string]uint64
 }
 
@@ -57,8 +57,12 @@ func (r *Rules) Status(tables []*fairfeedv1.Table, isMatched func(database, tabl
 	})
 	for _, versions := range r.list.past {
 		for _, entry := range versions {
-			if name := spell(entry.Name); !r.allows(entry.Name, entry) && !isToolsTable(entry.Name) {
-				status.Skipped[name] = max(status.Skipped[name], entry.UntilTs)
+			skip := func(what string) { status.Skipped[what] = max(status.Skipped[what], entry.UntilTs) }
+			if entry.Waits == skipped || !r.allows(entry.Name, entry) && !isToolsTable(entry.Name) {
+				skip(spell(entry.Name))
+			}
+			for _, column := range entry.Hides {
+				skip(spell(entry.Name) + "." + filter.Quote(column))
 			}
 		}
 	}
@@ -79,14 +83,19 @@ func (v view) inherited() (names []string) {
 
 // describe names a table with what is sent of it.
 func (v view) describe() string {
-	text, leftOut := spell(v.name), v.leftOut()
-	if len(leftOut) > 0 {
-		text += " (" + strings.Join(slices.DeleteFunc(columnNames(v.table), func(name string) bool { return leftOut[name] != "" }), ", ") + ")"
+	text := spell(v.name)
+	if len(v.leftOut()) > 0 {
+		text += " " + v.sentColumns()
 	}
 	if conditions := v.conditions(); len(conditions) > 0 {
 		text += fmt.Sprintf(" where %.100s", strings.Join(conditions, " AND "))
 	}
 	return text
+}
+
+func (v view) sentColumns() string {
+	leftOut := v.leftOut()
+	return "(" + strings.Join(slices.DeleteFunc(columnNames(v.table), func(name string) bool { return leftOut[name] != "" }), ", ") + ")"
 }
 
 // NewTablesWait reports whether a wildcard may match a new table that nothing admits.

@@ -108,7 +108,7 @@ func (v view) lists(name string) bool {
 // leftOutAs returns the name under which the rules leave out a column, or "".
 func (v view) leftOutAs(column *fairfeedv1.Column) string {
 	name := strings.ToLower(column.Name)
-	if !v.keeps(name) {
+	if !v.keeps(name) || slices.Contains(v.entry.Hides, name) {
 		return name
 	}
 	for _, alias := range v.entry.Aliases {
@@ -119,10 +119,12 @@ func (v view) leftOutAs(column *fairfeedv1.Column) string {
 	return ""
 }
 
+func (v view) isWhole() bool { return len(v.rules) == 0 && !v.keysOnly && len(v.entry.GetHides()) == 0 }
+
 // leftOut maps those columns' lower-case names to the names for which they are left out.
 // A generated column goes with any that it uses, unless it is stored and asked for by name.
 func (v view) leftOut() map[string]string {
-	if len(v.rules) == 0 && !v.keysOnly {
+	if v.isWhole() {
 		return nil
 	}
 	names, columns := make(map[string]string), v.allColumns()
@@ -181,7 +183,8 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 	}
 	table.Columns, table.VirtualColumns = slices.DeleteFunc(table.Columns, columnGone), slices.DeleteFunc(table.VirtualColumns, columnGone)
 	if len(table.Columns) == 0 && !v.keysOnly { // With no primary key, a row still has its key in the store.
-		return nil, v.errorf("--columns leaves it none")
+		return nil, v.errorf("--columns leaves it none, since each column is left out or may have the values of one that is; "+
+			"list those to send by name in --columns, or drop the table with %s", tableFlag("--remove-table", v.name))
 	}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *fairfeedv1.Index) bool { return slices.ContainsFunc(index.Parts, partGone) })
 	columns := view{table: table}.allColumns()
@@ -239,14 +242,26 @@ func (v view) revealedColumns(other view) (names []string) {
 }
 
 // tested returns the columns that its conditions name.
-func (v view) tested() []*fairfeedv1.Column {
-	var names []string
-	for _, r := range v.rules {
-		if r.where != nil {
-			names = append(names, r.where.Columns()...)
+func (v view) tested() []*fairfeedv1.Column { return v.testedIn(v.table) }
+
+func (v view) testedIn(table *fairfeedv1.Table) (columns []*fairfeedv1.Column) {
+	for _, column := range table.Columns {
+		isNamed := func(name string) bool { return strings.EqualFold(name, column.Name) }
+		if slices.ContainsFunc(v.rules, func(r *rule) bool { return r.where != nil && slices.ContainsFunc(r.where.Columns(), isNamed) }) {
+			columns = append(columns, column)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(v.table.Columns), func(column *fairfeedv1.Column) bool {
-		return !slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, column.Name) })
+	return columns
+}
+
+// testsOthersIn reports whether its conditions would test some other column in another version of its table. A converted one is the same.
+func (v view) testsOthersIn(other *fairfeedv1.Table) bool {
+	return slices.ContainsFunc(v.testedIn(other), func(column *fairfeedv1.Column) bool {
+		for origin, became := range origins(v.table, other, asAltered) {
+			if became == column && sameName(origin, column) {
+				return false
+			}
+		}
+		return true
 	})
 }

@@ -131,7 +131,7 @@ func TestWhatADDLDoesToAView(t *testing.T) {
 		{"shop.new: id", "altered", []string{"users", "new"}},
 		{"id;shop.new: *", "no longer be left out", []string{"users", "new"}},
 		{"|age > 1", "altered", []string{"users", "old"}},
-		{"|age > 1", "scanned", []string{`"age"`, `"id"`, `"id"`, `"age"`}},
+		{"|age > 1", "a name that --where tests", []string{`"age"`, `"id"`, `"id"`, `"age"`}},
 		{"|ssn = 'A'", "scanned", []string{"ENUM", `ENUM collation: "utf8_general_ci"`}},
 	} {
 		s, _ := open(t, c.rules, users(t))

@@ -28,7 +28,7 @@ const (
 		ELSE convert_to(length(value) || ' bytes ' || left(encode(sha256(value), 'hex'), 20), 'UTF8') END FROM %s`
 )
 
-// OpenTable reads a PostgreSQL sink's table again and again, as docs/postgres.md tells a reader to.
+// OpenTable reads a PostgreSQL sink's table again and again, as docs/raw-keys.md tells a reader to.
 func OpenTable(server *pgserver.Server, name string) *Destination {
 	t := &table{Destination: newDestination(), server: server, name: name}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -111,8 +111,21 @@ func TestAStoredPositionMustGoBackBehindAReplay(t *testing.T) {
 		reader(p).From, reader(p).Inherited = &record.Place{Event: 1}, true
 		return p
 	}
+	// loses has a second stream from the stored position end for lost history, after that many events.
+	loses := func(events int, safePoint uint64) func(*play) {
+		return func(p *play) {
+			s := *reader(p)
+			s.Peek, s.Consumer, s.Events, s.Code, s.SafePoint = true, 9, s.Events[:events], codes.OutOfRange, safePoint
+			p.Generations[2].Streams = append(p.Generations[2].Streams, &s)
+		}
+	}
 	checkVariations(t, imported, []variation{
 		{"it does", "", func(*play) {}},
+		{"the replay's history is gone", "", loses(1, 21)},
+		{"it is gone before the stream opens", "", loses(0, 21)},
+		{"the store has the replay's history", verify.Errors, loses(1, 20)},
+		{"it has that before the stream opens", verify.Errors, loses(0, 20)},
+		{"it has the history above a later checkpoint", verify.Errors, loses(2, 50)},
 		{"it stays", verify.Resume, func(p *play) { reader(p).Events[0].TS = 28 }},
 		{"it goes further back than the replay", verify.Resume, func(p *play) { reader(p).Events[0].TS = 15 }},
 		{"it goes behind the start", verify.Resume, func(p *play) { reader(p).Events[0].TS = 9 }},

@@ -207,10 +207,14 @@ func (s *stream) maybePartless() bool {
 
 // needed returns a timestamp below which the stream had no use for history when it ended.
 func (s *stream) needed() uint64 {
-	if s.place != nil {
-		return s.place.ts
+	switch {
+	case s.place == nil:
+		return max(s.settled, s.g.StartTS)
+	case len(s.Events) > 0:
+		return s.settled // After an import that can be below the position.
 	}
-	return max(s.settled, s.g.StartTS)
+	lowest, _ := s.vouched(&record.Event{At: s.Ended})
+	return lowest
 }
 
 // reopenedAfterImport reports whether a peek began again after a delete, and the subscription ended with its generation restored.

@@ -8,7 +8,7 @@ import (
 	"github.com/fairfeed/fairfeed/lab/history/record"
 )
 
-// table checks the reads of a PostgreSQL sink against docs/postgres.md.
+// table checks the reads of a PostgreSQL sink against docs/raw-keys.md.
 type table struct {
 	*sink
 	// rows are those of the read that is being checked.

@@ -28,7 +28,7 @@ type applied struct {
 	keyless bool
 }
 
-// typedCopy applies a stream as docs/tables.md#the-stream says, and knows nothing else.
+// typedCopy applies a stream as docs/consuming.md#the-stream says, and knows nothing else.
 type typedCopy struct {
 	tables definitions
 	// rows is by key. A deleted row stays, with no cells.

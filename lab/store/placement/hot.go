@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	pdhttp "github.com/tikv/pd/client/http"
 
@@ -14,9 +16,31 @@ import (
 // PD lists about so many of each node's shards, if they take leastHotBytes a second.
 const hotPerNode, leastHotBytes = 60, 1 << 10
 
-// hotWrites lists the shards that the background streams write most. Of a wide stream it tries only a sample.
-// It tells the present rates, where PD's are minutes old.
-func (p *pd) hotWrites(w http.ResponseWriter, _ *http.Request) {
+// hotWrites serves a list that is at most a second old, where PD's rates are minutes old.
+// PD keeps its list ready. Making one for each caller would hold up look-ups for seconds among a million shards.
+func (p *pd) hotWrites() http.HandlerFunc {
+	var (
+		mu     sync.Mutex
+		listed pdhttp.StoreHotPeersStat
+		at     time.Time
+	)
+	latest := func() pdhttp.StoreHotPeersStat {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(at) > time.Second {
+			listed = p.listHot()
+			at = time.Now()
+		}
+		return listed
+	}
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(pdhttp.StoreHotPeersInfos{AsLeader: latest()}) // the client has gone
+	}
+}
+
+// listHot lists the shards that the background streams write most. Of a wide stream it tries only a sample.
+func (p *pd) listHot() pdhttp.StoreHotPeersStat {
 	now, byNode, seen := p.oracle.now(), pdhttp.StoreHotPeersStat{}, map[uint64]bool{}
 	for _, write := range p.scenario.Writes {
 		shards := p.routes.scan(nil, p.workload.Span(write.Range), 0)
@@ -37,6 +61,5 @@ func (p *pd) hotWrites(w http.ResponseWriter, _ *http.Request) {
 		node.Count = min(len(node.Stats), hotPerNode)
 		node.Stats = node.Stats[:node.Count]
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(pdhttp.StoreHotPeersInfos{AsLeader: byNode}) // the client has gone
+	return byNode
 }

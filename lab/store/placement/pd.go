@@ -77,6 +77,17 @@ func (p *pd) Tso(stream pdpb.PD_TsoServer) error {
 	})
 }
 
+// AllocID draws from the ids of shards, as in PD.
+func (p *pd) AllocID(ctx context.Context, r *pdpb.AllocIDRequest) (*pdpb.AllocIDResponse, error) {
+	if err := p.checkLeader(ctx); err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.commitLocked(&entry{Allocated: p.lastID + 1})
+	return &pdpb.AllocIDResponse{Header: p.header(), Id: p.lastID}, p.checkCluster(r.Header)
+}
+
 // stores describes the members that have ever joined. As in PD, a dead node is still listed as up.
 func (p *pd) stores(ctx context.Context, members []*member) (stores []*metapb.Store) {
 	p.mu.Lock()

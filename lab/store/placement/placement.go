@@ -67,6 +67,7 @@ type entry struct {
 	Header    *header
 	Zero      uint64
 	SafePoint uint64
+	Allocated uint64
 	Hold      *hold
 	Member    *membership
 	Reshape   *reshape
@@ -159,6 +160,8 @@ func (s *server) applyLocked(e *entry) {
 		s.workload.SetZero(e.Zero)
 	case e.SafePoint != 0:
 		s.gc.safePoint.Store(e.SafePoint)
+	case e.Allocated != 0:
+		s.lastID = e.Allocated
 	case e.Hold != nil:
 		s.gc.set(e.Hold)
 	case e.Member != nil:

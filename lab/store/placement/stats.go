@@ -14,7 +14,7 @@ import (
 func (p *pd) web() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+pdhttp.StatsRegion, p.regionStats)
-	mux.HandleFunc("GET "+pdhttp.HotWrite, p.hotWrites)
+	mux.HandleFunc("GET "+pdhttp.HotWrite, p.hotWrites())
 	return mux
 }
 

@@ -896,6 +896,8 @@ type Head struct {
 	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	// As in a Claim.
 	LossStamp uint64 `protobuf:"varint,131,opt,name=loss_stamp,json=lossStamp,proto3" json:"loss_stamp,omitempty"`
+	// The shards up to this id were there when its copy last began. An earlier release left it 0.
+	LastShardId uint64 `protobuf:"varint,133,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	// When it was imported. Later sessions and generations are numbered from here, above any used before.
 	ImportTs uint64 `protobuf:"varint,21,opt,name=import_ts,json=importTs,proto3" json:"import_ts,omitempty"`
 	// Stands for the keys and parts that it was created with, if it has been changed.
@@ -1137,6 +1139,13 @@ func (x *Head) GetLost() bool {
 func (x *Head) GetLossStamp() uint64 {
 	if x != nil {
 		return x.LossStamp
+	}
+	return 0
+}
+
+func (x *Head) GetLastShardId() uint64 {
+	if x != nil {
+		return x.LastShardId
 	}
 	return 0
 }
@@ -2299,7 +2308,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xc6\x13\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xeb\x13\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2324,7 +2333,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
-	"loss_stamp\x18\x83\x01 \x01(\x04R\tlossStamp\x12\x1b\n" +
+	"loss_stamp\x18\x83\x01 \x01(\x04R\tlossStamp\x12#\n" +
+	"\rlast_shard_id\x18\x85\x01 \x01(\x04R\vlastShardId\x12\x1b\n" +
 	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12%\n" +
 	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +
 	"\fsink_version\x18\x16 \x01(\x04R\vsinkVersion\x12'\n" +

@@ -35,9 +35,8 @@ type AllowList struct {
 	Past []*ListedTable `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
 	// The names in the rules that could not be checked, since their tables were yet to come.
 	Awaited []string `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	// Since then, no table has had a name that is allowed and anything that was withheld. A replay from before then
-	// sends a table only if that is made within the replay, or leads to one that is sent.
-	TrustedTs     uint64 `protobuf:"varint,6,opt,name=trusted_ts,json=trustedTs,proto3" json:"trusted_ts,omitempty"`
+	// The rules and lists that answered before since_ts, latest first. A replay from then sends what they did.
+	Former        []*FormerRules `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,11 +106,105 @@ func (x *AllowList) GetAwaited() []string {
 	return nil
 }
 
-func (x *AllowList) GetTrustedTs() uint64 {
+func (x *AllowList) GetFormer() []*FormerRules {
 	if x != nil {
-		return x.TrustedTs
+		return x.Former
+	}
+	return nil
+}
+
+type FormerRules struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They answer from then until the next ones do.
+	SinceTs   uint64   `protobuf:"varint,1,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	Tables    []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	Columns   []string `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
+	Where     []string `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`
+	NewTables []string `protobuf:"bytes,5,rep,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
+	// A compressed AllowList with no former rules of its own, or else a compressed Lineage.
+	List          []byte `protobuf:"bytes,6,opt,name=list,proto3" json:"list,omitempty"`
+	Lineage       []byte `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerRules) Reset() {
+	*x = FormerRules{}
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerRules) ProtoMessage() {}
+
+func (x *FormerRules) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerRules.ProtoReflect.Descriptor instead.
+func (*FormerRules) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FormerRules) GetSinceTs() uint64 {
+	if x != nil {
+		return x.SinceTs
 	}
 	return 0
+}
+
+func (x *FormerRules) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *FormerRules) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *FormerRules) GetWhere() []string {
+	if x != nil {
+		return x.Where
+	}
+	return nil
+}
+
+func (x *FormerRules) GetNewTables() []string {
+	if x != nil {
+		return x.NewTables
+	}
+	return nil
+}
+
+func (x *FormerRules) GetList() []byte {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *FormerRules) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
 }
 
 type ListedTable struct {
@@ -132,15 +225,17 @@ type ListedTable struct {
 	// Its stored columns, if some are withheld.
 	Columns []*ListedColumn `protobuf:"bytes,9,rep,name=columns,proto3" json:"columns,omitempty"`
 	// For a past version: when it began, and when the next one did.
-	SinceTs       uint64 `protobuf:"varint,10,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
-	UntilTs       uint64 `protobuf:"varint,11,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
+	SinceTs uint64 `protobuf:"varint,10,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	UntilTs uint64 `protobuf:"varint,11,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
+	// For a past version: the columns that are left out whatever the rules say, in lower case.
+	Hides         []string `protobuf:"bytes,12,rep,name=hides,proto3" json:"hides,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedTable) Reset() {
 	*x = ListedTable{}
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[1]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +247,7 @@ func (x *ListedTable) String() string {
 func (*ListedTable) ProtoMessage() {}
 
 func (x *ListedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[1]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +260,7 @@ func (x *ListedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedTable.ProtoReflect.Descriptor instead.
 func (*ListedTable) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListedTable) GetName() string {
@@ -245,6 +340,13 @@ func (x *ListedTable) GetUntilTs() uint64 {
 	return 0
 }
 
+func (x *ListedTable) GetHides() []string {
+	if x != nil {
+		return x.Hides
+	}
+	return nil
+}
+
 // A column is withheld while the rules would withhold one of the name `as`.
 type ColumnAlias struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -256,7 +358,7 @@ type ColumnAlias struct {
 
 func (x *ColumnAlias) Reset() {
 	*x = ColumnAlias{}
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +370,7 @@ func (x *ColumnAlias) String() string {
 func (*ColumnAlias) ProtoMessage() {}
 
 func (x *ColumnAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +383,7 @@ func (x *ColumnAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnAlias.ProtoReflect.Descriptor instead.
 func (*ColumnAlias) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ColumnAlias) GetColumn() string {
@@ -308,7 +410,7 @@ type ListedColumn struct {
 
 func (x *ListedColumn) Reset() {
 	*x = ListedColumn{}
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +422,7 @@ func (x *ListedColumn) String() string {
 func (*ListedColumn) ProtoMessage() {}
 
 func (x *ListedColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +435,7 @@ func (x *ListedColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedColumn.ProtoReflect.Descriptor instead.
 func (*ListedColumn) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListedColumn) GetId() int64 {
@@ -354,15 +456,23 @@ var File_fairfeed_catalog_v1_list_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\"\xdf\x01\n" +
+	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\"\x80\x02\n" +
 	"\tAllowList\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x19\n" +
 	"\bsince_ts\x18\x02 \x01(\x04R\asinceTs\x128\n" +
 	"\x06tables\x18\x03 \x03(\v2 .fairfeed.catalog.v1.ListedTableR\x06tables\x124\n" +
 	"\x04past\x18\x04 \x03(\v2 .fairfeed.catalog.v1.ListedTableR\x04past\x12\x18\n" +
-	"\aawaited\x18\x05 \x03(\tR\aawaited\x12\x1d\n" +
+	"\aawaited\x18\x05 \x03(\tR\aawaited\x128\n" +
+	"\x06former\x18\a \x03(\v2 .fairfeed.catalog.v1.FormerRulesR\x06formerJ\x04\b\x06\x10\a\"\xbd\x01\n" +
+	"\vFormerRules\x12\x19\n" +
+	"\bsince_ts\x18\x01 \x01(\x04R\asinceTs\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x18\n" +
+	"\acolumns\x18\x03 \x03(\tR\acolumns\x12\x14\n" +
+	"\x05where\x18\x04 \x03(\tR\x05where\x12\x1d\n" +
 	"\n" +
-	"trusted_ts\x18\x06 \x01(\x04R\ttrustedTs\"\xf1\x02\n" +
+	"new_tables\x18\x05 \x03(\tR\tnewTables\x12\x12\n" +
+	"\x04list\x18\x06 \x01(\fR\x04list\x12\x18\n" +
+	"\alineage\x18\a \x01(\fR\alineage\"\x87\x03\n" +
 	"\vListedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x14\n" +
@@ -376,7 +486,8 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\acolumns\x18\t \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\acolumns\x12\x19\n" +
 	"\bsince_ts\x18\n" +
 	" \x01(\x04R\asinceTs\x12\x19\n" +
-	"\buntil_ts\x18\v \x01(\x04R\auntilTs\"5\n" +
+	"\buntil_ts\x18\v \x01(\x04R\auntilTs\x12\x14\n" +
+	"\x05hides\x18\f \x03(\tR\x05hides\"5\n" +
 	"\vColumnAlias\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x0e\n" +
 	"\x02as\x18\x02 \x01(\tR\x02as\"2\n" +
@@ -396,23 +507,25 @@ func file_fairfeed_catalog_v1_list_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_list_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_list_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fairfeed_catalog_v1_list_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_fairfeed_catalog_v1_list_proto_goTypes = []any{
 	(*AllowList)(nil),    // 0: fairfeed.catalog.v1.AllowList
-	(*ListedTable)(nil),  // 1: fairfeed.catalog.v1.ListedTable
-	(*ColumnAlias)(nil),  // 2: fairfeed.catalog.v1.ColumnAlias
-	(*ListedColumn)(nil), // 3: fairfeed.catalog.v1.ListedColumn
+	(*FormerRules)(nil),  // 1: fairfeed.catalog.v1.FormerRules
+	(*ListedTable)(nil),  // 2: fairfeed.catalog.v1.ListedTable
+	(*ColumnAlias)(nil),  // 3: fairfeed.catalog.v1.ColumnAlias
+	(*ListedColumn)(nil), // 4: fairfeed.catalog.v1.ListedColumn
 }
 var file_fairfeed_catalog_v1_list_proto_depIdxs = []int32{
-	1, // 0: fairfeed.catalog.v1.AllowList.tables:type_name -> fairfeed.catalog.v1.ListedTable
-	1, // 1: fairfeed.catalog.v1.AllowList.past:type_name -> fairfeed.catalog.v1.ListedTable
-	2, // 2: fairfeed.catalog.v1.ListedTable.aliases:type_name -> fairfeed.catalog.v1.ColumnAlias
-	3, // 3: fairfeed.catalog.v1.ListedTable.columns:type_name -> fairfeed.catalog.v1.ListedColumn
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: fairfeed.catalog.v1.AllowList.tables:type_name -> fairfeed.catalog.v1.ListedTable
+	2, // 1: fairfeed.catalog.v1.AllowList.past:type_name -> fairfeed.catalog.v1.ListedTable
+	1, // 2: fairfeed.catalog.v1.AllowList.former:type_name -> fairfeed.catalog.v1.FormerRules
+	3, // 3: fairfeed.catalog.v1.ListedTable.aliases:type_name -> fairfeed.catalog.v1.ColumnAlias
+	4, // 4: fairfeed.catalog.v1.ListedTable.columns:type_name -> fairfeed.catalog.v1.ListedColumn
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_list_proto_init() }
@@ -426,7 +539,7 @@ func file_fairfeed_catalog_v1_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_list_proto_rawDesc), len(file_fairfeed_catalog_v1_list_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1389,6 +1389,8 @@ type ReadResponse struct {
 	InStep bool `protobuf:"varint,12,opt,name=in_step,json=inStep,proto3" json:"in_step,omitempty"`
 	// The least time between two rounds of probes for this leg. It grows with the puller's legs, so that their probes do not.
 	ProbeRestMs uint32 `protobuf:"varint,13,opt,name=probe_rest_ms,json=probeRestMs,proto3" json:"probe_rest_ms,omitempty"`
+	// How many storage nodes the puller has lost. When it rises, the reader probes without waiting for a stall.
+	LostNodes uint32 `protobuf:"varint,30,opt,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// A message that has this has nothing else.
 	Unchanged *Unchanged `protobuf:"bytes,70,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// In place of changes: where they are in the leg's dictionary, as pairs of an offset and a length.
@@ -1508,6 +1510,13 @@ func (x *ReadResponse) GetInStep() bool {
 func (x *ReadResponse) GetProbeRestMs() uint32 {
 	if x != nil {
 		return x.ProbeRestMs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetLostNodes() uint32 {
+	if x != nil {
+		return x.LostNodes
 	}
 	return 0
 }
@@ -1798,7 +1807,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"fromPuller\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18= \x01(\x06R\n" +
-	"dictionaryJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xac\x04\n" +
+	"dictionaryJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xc5\x04\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -1814,9 +1823,11 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vestablished\x18\n" +
 	" \x01(\bR\vestablished\x12\x17\n" +
 	"\ain_step\x18\f \x01(\bR\x06inStep\x12\"\n" +
-	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12;\n" +
+	"\rprobe_rest_ms\x18\r \x01(\rR\vprobeRestMs\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12;\n" +
 	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchanged\x12\x16\n" +
-	"\x06copies\x18G \x03(\x12R\x06copiesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\x1e\x10\x1fJ\x04\b(\x10)\"\x85\x03\n" +
+	"\x06copies\x18G \x03(\x12R\x06copiesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\x85\x03\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +

@@ -42,6 +42,7 @@ func (c Creation) Plan(_ context.Context, before subscription.Standing, env Env)
 		AcceptTs:          env.Now,
 		CreateUnixMs:      tso.Time(env.Now).UnixMilli(),
 		Generation:        1,
+		LastShardId:       env.LastShardID,
 		Spec:              options,
 		AllowList:         spec.List,
 		StartTs:           cmp.Or(options.StartTs, env.Now),

@@ -31,6 +31,8 @@ type Command interface {
 type Env struct {
 	// Now is a fresh timestamp, which becomes the epoch.
 	Now uint64
+	// LastShardID is above those of the shards so far.
+	LastShardID uint64
 	// Safepoint is the store's, and MaxAge the age of the oldest position that a GC hold may stand for.
 	Safepoint uint64
 	MaxAge    time.Duration

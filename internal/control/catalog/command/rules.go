@@ -85,6 +85,9 @@ func (change Change) reshapeTables(sub *subscription.Subscription) (*subscriptio
 		return nil, subscription.Edit{}, nil
 	}
 	edit := subscription.Edit{Edition: math.MaxUint64, FormerRules: sub.Rules(), Brings: change.brings(sub)}
+	if former, err := edit.FormerRules.View(); err == nil {
+		edit.FormerRules.List = former.OwnList()
+	}
 	if sub.WantsRows() && !change.ChangesOnly {
 		edit.Clear = sub.Ranges
 	}

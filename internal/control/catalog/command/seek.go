@@ -156,6 +156,9 @@ func (s Seek) Plan(ctx context.Context, before subscription.Standing, env Env) (
 	}
 	d.Build = func(e subscription.Standing) error {
 		d.Head, d.Positions = reaccept(e.Subscription, env.Now), s.positions(e, shape, alsoOwed, heard)
+		if s.Snapshot || e.Lost { // Any other seek goes on with a copy that a loss may have spoilt.
+			d.Head.LastShardId = env.LastShardID
+		}
 		return s.complete(d.Head, e, shape, d.Positions)
 	}
 	return d, d.Over(before)

@@ -48,7 +48,7 @@ func Of(e subscription.Standing) *fairfeedv1.ExportedSubscription {
 	editions := sub.Shape.Editions
 	out.BaseEdition, out.ForgottenDivision, out.Edits = editions.Base, editions.ForgottenDivision(), editions.Proto()
 	out.SinkReceipts, out.Lineage, out.PositionKey = e.ExportedReceipts(), sub.Head.Lineage, sub.Head.PositionKey
-	out.SnapshotTs = sub.SnapshotTS
+	out.SnapshotTs, out.LastShardId = sub.SnapshotTS, sub.Head.LastShardId
 	out.ChangesOnlyKeys, out.AllowList = editions.ChangesOnly.Proto(), sub.Head.AllowList
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.Head.HadSnapshot, editions.Former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.Head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
@@ -151,7 +151,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*Import, error) {
 	}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
 	in.head.SnapshotTs, in.head.SinkReceipts = exported.SnapshotTs, exported.SinkReceipts
-	in.head.HadSnapshot, in.head.PassedKeys = exported.HadSnapshot, exported.PassedKeys
+	in.head.HadSnapshot, in.head.PassedKeys, in.head.LastShardId = exported.HadSnapshot, exported.PassedKeys, exported.LastShardId
 	var takeovers catalogv1.Tombstone
 	if proto.Unmarshal(exported.Takeovers, &takeovers) != nil || len(exported.Takeovers) > maxTakeoverBytes {
 		return nil, fail.Invalid("its takeovers are damaged; remove that field")
@@ -189,11 +189,14 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*Import, error) {
 		}
 		in.Positions, in.head.Sessions = append(in.Positions, acked), append(in.head.Sessions, part.Session)
 	}
-	if in.Split, err = subscription.ParseKeys(exported.SplitKeys, nil); err != nil {
+	split, err := subscription.ParseKeys(exported.SplitKeys, nil)
+	if err != nil {
 		return nil, err
 	}
 	in.Exported = subscription.Standing{Subscription: subscription.New(spec.Name, proto.CloneOf(in.head), new(*in.shape), 0), Progress: slices.Clone(in.Positions)}
-	in.Split = in.Split.Intersect(in.Exported.KeysAtStake())
+	if in.Exposed = in.Exported.KeysAtStake(); exported.LastShardId == 0 {
+		in.Exposed = split.Intersect(in.Exposed)
+	}
 	return in, nil
 }
 

@@ -32,9 +32,14 @@ type Import struct {
 	// IsMend says that it is the catalog's own state. mayFail lets it in although its history is gone.
 	IsMend, mayFail bool
 	since           hindsight
-	// Split is its keys whose shards were past version 1 at the export. IsRebuilt says that some no longer are.
-	Split     keys.Set
-	IsRebuilt bool
+	// Exposed is its keys that are lost if they have a shard at version 1, with an id after the export's.
+	Exposed   keys.Set
+	isRebuilt bool
+}
+
+// NoteShards says whether any of the shards up to an id is such a loss.
+func (in *Import) NoteShards(lastID uint64, isRebuilt bool) {
+	in.head.LastShardId, in.isRebuilt = lastID, isRebuilt
 }
 
 // MendOf returns the import of a subscription over itself. With doubted, its stamp proves nothing.

@@ -99,7 +99,7 @@ func (in *Import) rewind(safepoint uint64) {
 func (in *Import) recallLoss(claim *catalogv1.Claim) {
 	var when string
 	switch isKnown := claim.GetLossStamp() > in.Stamp; {
-	case in.head.Lost || isKnown && !claim.Lost && in.needsRefill() || !isKnown && !in.IsRebuilt:
+	case in.head.Lost || isKnown && !claim.Lost && in.needsRefill() || !isKnown && !in.isRebuilt:
 		return
 	case isKnown:
 		when = "at " + fail.DescribeTS(claim.LossStamp)

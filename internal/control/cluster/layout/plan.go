@@ -229,7 +229,7 @@ func (d *draft) splitHeavySlices() {
 
 // spreadStandbys gives every slice a standby. A candidate costs what it
 // follows already, plus what it would inherit from the same owner, over its share.
-// Each change lowers the sum of the squares of these terms, so the search ends.
+// Once all are among the heirs, each change lowers the sum of the squares of these terms, so the search ends.
 func (d *draft) spreadStandbys() {
 	if len(d.pullers) < copies {
 		return
@@ -244,6 +244,7 @@ func (d *draft) spreadStandbys() {
 	for i := range d.Layout {
 		count(i, +1)
 	}
+	heirs := d.shares.Heirs(d.pullers)
 	for changed := true; changed; {
 		changed = false
 		for i, s := range d.Layout {
@@ -252,8 +253,8 @@ func (d *draft) spreadStandbys() {
 			cost := func(p string) float64 {
 				return (follows[p] + inherits[[copies]string{owner, p}] + d.weight(i)) / d.shares.Of(p)
 			}
-			best := least(Except(d.pullers, s.Pullers[:1]), cost)
-			if len(s.Pullers) < copies || cost(s.Pullers[1])-cost(best) > (1-lowShare)*d.mean() {
+			best := least(Except(heirs, s.Pullers[:1]), cost)
+			if len(s.Pullers) < copies || !slices.Contains(heirs, s.Pullers[1]) || cost(s.Pullers[1])-cost(best) > (1-lowShare)*d.mean() {
 				d.Layout[i].Pullers, changed = []string{owner, best}, true
 			}
 			count(i, +1)

@@ -299,3 +299,18 @@ func TestAFewHotShardsAreSharedOutAndNothingElseMoves(t *testing.T) {
 		}
 	})
 }
+
+func TestAPullerThatCarriesClearlyLessIsNoHeirIfEnoughOthersCanBe(t *testing.T) {
+	weights := census(10_000)
+	for n := 2; n <= 24; n++ {
+		for _, share := range []float64{0.1, 0.5, 0.7} {
+			pullers := names(n)
+			plan := Rebalance(Cut(weights, pullers), weights, pullers, Shares{pullers[1]: share})
+			checkPlan(t, plan, weights, pullers)
+			inherits := slices.ContainsFunc(plan, func(s Slice) bool { return s.Pullers[1] == pullers[1] })
+			if inherits && n > fewestHeirs {
+				t.Errorf("one of %d pullers has a share of %v, and is still an heir", n, share)
+			}
+		}
+	}
+}

@@ -1,10 +1,14 @@
 package layout
 
+import "slices"
+
 const (
 	// ReliefShare is what a puller that is over capacity is taken to have room for, of the work that it owns.
 	ReliefShare = 0.75
 	// minShare is the least that any puller is given.
 	minShare = 0.1
+	// With fewer than fewestHeirs, one would inherit all that another had.
+	fewestHeirs = 3
 )
 
 // Shares says how much work each puller gets beside the one that gets most.
@@ -24,6 +28,21 @@ func (s Shares) sum(pullers []string) (sum float64) {
 		sum += s.Of(puller)
 	}
 	return sum
+}
+
+// Heirs leaves out the pullers that have shown that they carry clearly less than most, if enough remain. Such a one has
+// no room for second copies, and a slice that it inherited would be registered at the pace of the slowest machine.
+func (s Shares) Heirs(pullers []string) []string {
+	if len(pullers) <= fewestHeirs {
+		return pullers
+	}
+	all := make([]float64, len(pullers))
+	for i, puller := range pullers {
+		all[i] = s.Of(puller)
+	}
+	slices.Sort(all)
+	least := min(ReliefShare*all[len(all)/2], all[len(all)-fewestHeirs])
+	return slices.DeleteFunc(slices.Clone(pullers), func(puller string) bool { return s.Of(puller) < least })
 }
 
 // Shares returns those under which l is balanced as it is.
