@@ -44,7 +44,7 @@ test-release:
 	go test -count=1 -tags release -run RunsTheDemo ./test
 
 # A rolling upgrade from the last release, under load. EARLIER names its program, which is otherwise built from the history.
-LAST_RELEASE = ef3b092d
+LAST_RELEASE = 5f0f7990
 test-upgrade: $(if $(EARLIER),,bin/$(LAST_RELEASE))
 	$(GO_TEST) -v ./test/tables -run RollingUpgrade -earlier "$(if $(EARLIER),$(abspath $(EARLIER)),$$(realpath -qe bin/$(LAST_RELEASE)))"
 

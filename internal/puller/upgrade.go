@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
@@ -15,7 +16,7 @@ func (p *Puller) olderProcesses(ctx context.Context) ([]string, error) {
 	older, membersErr := cluster.OlderMembers(ctx, p.etcd)
 	runners, rosterErr := roster.Read(ctx, p.etcd)
 	for _, runner := range runners {
-		if !runner.Judges && !slices.Contains(older, runner.Address) {
+		if runner.Protocol < version.Protocol && !slices.Contains(older, runner.Address) {
 			older = append(older, runner.Address)
 		}
 	}

@@ -4083,7 +4083,7 @@ type ExportedSubscription struct {
 	ReplayedFromTs uint64 `protobuf:"varint,103,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
 	// Tells the consumers that had been taken over from those that the import ends. It is opaque.
 	Takeovers []byte `protobuf:"bytes,104,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
-	// An import fails it if an unsafe recovery has given some of its keys a shard with a later id. Format 6 adds it.
+	// An import fails it if an unsafe recovery has given some of its keys a shard with a later id. Format 7 adds it.
 	LastShardId uint64 `protobuf:"varint,106,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	// What earlier formats had in its place: the keys whose shards had been split or merged.
 	SplitKeys []*KeyRange `protobuf:"bytes,105,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`

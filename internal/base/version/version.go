@@ -19,7 +19,7 @@ func String() string {
 
 // Protocol is the version of what pullers say to each other and to the Go client.
 // Raise it with any change to legs that the other side could misread. Package protocol enforces it.
-const Protocol = 8
+const Protocol = 9
 
 // ExportFormat is the version of exports. Raise it with any field that they gain, since a program drops what it does not know as it saves one.
-const ExportFormat = 6
+const ExportFormat = 7

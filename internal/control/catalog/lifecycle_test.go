@@ -25,9 +25,9 @@ func TestOpenRefusesAnotherStoreOrFormat(t *testing.T) {
 	_, err := Open(w.ctx, Config{Etcd: w.etcd, Store: other})
 	wantError(t, err, codes.FailedPrecondition, "belongs to cluster id 7, but this store has cluster id 8")
 
-	must(w.etcd.Do(w.ctx, backend.PutOp(backend.MetaKey, &catalogv1.Meta{FormatVersion: 5, ClusterId: 7})))
+	must(w.etcd.Do(w.ctx, backend.PutOp(backend.MetaKey, &catalogv1.Meta{FormatVersion: backend.FormatVersion + 1, ClusterId: 7})))
 	_, err = Open(w.ctx, Config{Etcd: w.etcd, Store: w.fake})
-	wantError(t, err, codes.FailedPrecondition, "has format 5")
+	wantError(t, err, codes.FailedPrecondition, "has format 6")
 }
 
 func TestRacingCreatesMakeOneSubscription(t *testing.T) {

@@ -125,7 +125,7 @@ func TestBadImportChangesNothing(t *testing.T) {
 		cause string
 		spoil func(*fairfeedv1.Export, *exported)
 	}{
-		{codes.InvalidArgument, "format 7", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 7 }},
+		{codes.InvalidArgument, "format 8", func(e *fairfeedv1.Export, _ *exported) { e.FormatVersion = 8 }},
 		{codes.InvalidArgument, "dropped fields", func(_ *fairfeedv1.Export, s *exported) { s.Epoch = 0 }},
 		{codes.InvalidArgument, "future", func(_ *fairfeedv1.Export, s *exported) { s.Epoch *= 2 }},
 		{codes.FailedPrecondition, "cluster id 9", func(e *fairfeedv1.Export, _ *exported) { e.ClusterId = 9 }},

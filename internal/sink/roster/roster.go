@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fairfeed/fairfeed/internal/base/membership"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
@@ -38,6 +39,8 @@ type Runner struct {
 	Parts    []Part `json:"parts,omitempty"`
 	// Process tells apart the processes that advertise one address.
 	Process string `json:"process,omitempty"`
+	// Protocol is its version.Protocol, or 0 up to release 5f0f7990.
+	Protocol int `json:"protocol,omitempty"`
 	// Judges says that it publishes Fitness, and goes by that of the others.
 	Judges bool `json:"judges,omitempty"`
 	// Fitness is sorted by subscription, and leaves out the sinks of which there is nothing to say.
@@ -127,7 +130,8 @@ func New(etcd *clientv3.Client, address string, capacity int, logger *slog.Logge
 	return &Roster{
 		list:   membership.List{Etcd: etcd, Prefix: prefix, Key: prefix + address, Lifetime: lifetime, Timeout: lifetime},
 		logger: logger, dirty: wait.NewSignal(),
-		self: Runner{Address: address, Capacity: capacity, Process: rand.Text(), Judges: true}, view: &View{Replaced: make(chan struct{})},
+		self: Runner{Address: address, Capacity: capacity, Process: rand.Text(), Protocol: version.Protocol, Judges: true},
+		view: &View{Replaced: make(chan struct{})},
 	}
 }
 

@@ -32,8 +32,8 @@ import (
 const (
 	// Each format only adds to the last, so an earlier one is raised as it is opened.
 	// A rolling upgrade stays at ReleasedFormat until its last puller has been replaced: see RequireFormat.
-	FormatVersion  = 4
-	ReleasedFormat = 3
+	FormatVersion  = 5
+	ReleasedFormat = 4
 
 	RootPrefix          = "/fairfeed/catalog/"
 	MetaKey             = RootPrefix + "meta"
