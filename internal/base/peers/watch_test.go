@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 )
 
 func TestAWatchdogJudgesACallByWhatArrives(t *testing.T) {
@@ -29,7 +31,7 @@ func TestAWatchdogJudgesACallByWhatArrives(t *testing.T) {
 			time.Sleep(transfer) // The caller's own work does not count.
 			began := time.Now()
 			watchdog.Await(func() {
-				for ; ctx.Err() == nil; time.Sleep(patience / 10) {
+				for going := true; going; going = wait.Sleep(ctx, patience/10) {
 					if time.Since(began) < transfer {
 						c.arrived.Store(new(time.Now()))
 					}

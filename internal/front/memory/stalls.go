@@ -29,6 +29,11 @@ func (c *call) moved() {
 	c.movedOnLink.Store(int64(c.conn.clock()))
 }
 
+// stillOnLink returns how long the call has not moved, by its connection's clock.
+func (c *call) stillOnLink() time.Duration {
+	return c.conn.clock() - time.Duration(c.movedOnLink.Load())
+}
+
 func (c *call) awaitsConsumerLocked() bool { return c.queued > 0 || c.sending.Load() }
 
 // stalledLocked reports whether the call has made no use of its memory for too long. usual is for a connection that takes nothing.
@@ -42,7 +47,7 @@ func (c *call) stalledLocked(usual time.Duration, waiter *call) bool {
 		return c.movedAt.age() > max(maxPatience, earned) && !slices.ContainsFunc(c.room.line, inLineToSend)
 	}
 	return min(c.movedAt.age(), c.conn.movedAt.age()) > max(usual, earned) ||
-		!c.relayed && c.conn.clock()-time.Duration(c.movedOnLink.Load()) > max(maxPatience, earned)
+		!c.relayed && c.stillOnLink() > max(maxPatience, earned)
 }
 
 // stall is a call that must give up its memory.
@@ -100,7 +105,10 @@ func (r *room) asideLocked() map[*call]bool {
 // message that leaves no room for those of quick calls. Only such messages wait meanwhile, since the reserve serves the rest.
 func (r *room) hasLongTurnLocked(c *call) bool {
 	switch now := time.Now(); {
-	case c.stalled == 0 || !c.conn.writing.Load() || c.conn.movedAt.age() > slowPatience:
+	case c.stalled == 0 || c.conn.movedAt.age() > slowPatience:
+		return false
+	case r.longTurn == c.heldSince && c.stillOnLink() <= slowPatience: // The turn outlasts the gaps between its writes.
+	case !c.conn.writing.Load():
 		return false
 	case r.longTurn == c.heldSince:
 	case now.Before(r.nextLongTurn):

@@ -149,6 +149,10 @@ type writingStream struct {
 	conn *conn
 }
 
+func writeTo(ctx context.Context, conn *conn) writingStream {
+	return writingStream{&queueingStream{ctx: peer.NewContext(ctx, &peer.Peer{LocalAddr: conn.LocalAddr()})}, conn}
+}
+
 func (s writingStream) SendMsg(any) error {
 	_, err := s.conn.Write(make([]byte, writeStep))
 	return err
@@ -163,7 +167,10 @@ func (r reader) readLeg(ctx context.Context, guard *Guard, frames int) error {
 func (r reader) readLegOver(ctx context.Context, guard *Guard, accepted net.Conn, frames int) error {
 	conn := guard.enrol(accepted)
 	defer conn.Close()
-	link := writingStream{&queueingStream{ctx: peer.NewContext(ctx, &peer.Peer{LocalAddr: conn.LocalAddr()})}, conn}
+	return r.readFrames(guard, writeTo(ctx, conn), frames)
+}
+
+func (r reader) readFrames(guard *Guard, link grpc.ServerStream, frames int) error {
 	return guard.rationStream(nil, link, &grpc.StreamServerInfo{FullMethod: pullerv1.Puller_Read_FullMethodName}, func(_ any, stream grpc.ServerStream) (err error) {
 		stream.(rationedStream).call.recognize(&pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Name: r.name, Session: 1}}})
 		for ; frames > 0 && err == nil; frames-- {
@@ -248,6 +255,38 @@ func TestLongTurnsLeaveQuickReadersMostOfTheTime(t *testing.T) {
 		}
 		if reading.Wait(); rows < 2 || longWaits > length/5 {
 			t.Errorf("the slow reader got %d rows, and the quick one had %v of long waits", rows, longWaits)
+		}
+	})
+}
+
+// gappedStream sends each frame in three writes, with a review of the rooms after each.
+type gappedStream struct{ writingStream }
+
+func (s gappedStream) SendMsg(frame any) (err error) {
+	for writes := 0; writes < 3 && err == nil; writes++ {
+		err = s.writingStream.SendMsg(frame)
+		time.Sleep(2 * reviewInterval)
+	}
+	return err
+}
+
+func TestALongTurnOutlastsTheGapsBetweenItsWrites(t *testing.T) {
+	withGuard(t, func(ctx context.Context, t *testing.T, guard *Guard) {
+		var quick sync.WaitGroup
+		defer quick.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		guard.ended[seat{name: "slow", legs: true}] = ending{time.Now(), 2 * maxPatience}
+		quick.Go(func() {
+			for ctx.Err() == nil {
+				_ = reader{name: "quick", rowBytes: heapBytes, takes: 50 * time.Millisecond}.readLeg(ctx, guard, 1)
+			}
+		})
+		pipe, _ := net.Pipe()
+		conn := guard.enrol(slowConn{pipe, 10 * time.Second})
+		defer conn.Close()
+		if err := (reader{name: "slow", rowBytes: heapBytes}).readFrames(guard, gappedStream{writeTo(ctx, conn)}, 1); err != nil {
+			t.Errorf("its long turn ended with %v", err)
 		}
 	})
 }
