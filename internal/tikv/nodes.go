@@ -73,6 +73,8 @@ type nodeClient struct {
 	// The live feed has a connection of its own, so that it never queues behind them.
 	pages *unary.Conn
 	reads *grpc.ClientConn
+	// maxTS is the highest timestamp of which raiseMaxTS has told the node.
+	maxTS uint64
 }
 
 func (n *nodeClient) disconnect() {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -65,4 +66,19 @@ func TestEndingAReadOfHistoryLeavesOthersRegistered(t *testing.T) {
 		return false
 	}))
 	resolvesPast(must(r.Now(r.ctx)))
+}
+
+// A route can name as a follower the peer that has since become the leader.
+func TestAStalePageFromALeaderHasEveryCommit(t *testing.T) {
+	r := newRig(t, "writes=[{id: busy, range: [0, 8], changes_per_s: 5000}]")
+	for range 20 {
+		route := r.route("")
+		request := tikv.PageRequest{Route: route, Span: route.Range, TS: must(r.Now(r.ctx)), MaxRows: 1 << 20, MaxBytes: 64 << 20}
+		request.Route.Follower = true
+		stale := must(r.ReadPage(r.ctx, request))
+		request.Route.Follower = false
+		if fresh := must(r.ReadPage(r.ctx, request)); fresh.Rows == 0 || len(stale.Locks)+len(fresh.Locks) == 0 && !bytes.Equal(stale.Changes, fresh.Changes) {
+			t.Fatalf("two pages as of one time differ, with %d and %d rows", stale.Rows, fresh.Rows)
+		}
+	}
 }

@@ -62,6 +62,7 @@ type node struct {
 	workload *workload.Workload // nil until placement has answered
 	clock    clock
 	tick     link.Tick     // the latest
+	maxTS    uint64        // the highest of any read that was not stale, whether served or refused
 	ticked   chan struct{} // closed and replaced by each tick
 	// frontier is the time up to which computed data has been applied.
 	frontier uint64

@@ -50,12 +50,16 @@ func (n *node) open(ctx context.Context, c *kvrpcpb.Context, ts uint64, keys ...
 	// The second tick from now was asked for after the request came, so it will do for any ts.
 	for ticks := 0; ; ticks++ {
 		n.mu.Lock()
+		if !c.GetStaleRead() {
+			n.maxTS = max(n.maxTS, ts)
+		}
 		s, err := n.leadForLocked(c, keys...)
 		if err == nil {
 			err = n.checkFlashbackLocked(s, ts)
 		}
 		var r *reader
-		if err == nil && (n.tick.TS >= ts || ticks == 2) {
+		// As in TiKV, a leader serves a stale read above maxTS at once, and a commit can still come below that read.
+		if err == nil && (n.tick.TS >= ts || ticks == 2 || ts > n.maxTS) {
 			n.wakeLocked(s, listen.Index(ctx))
 			r = &reader{snapshot: n.snapshotLocked(s), shard: s, ts: ts, request: c}
 		}

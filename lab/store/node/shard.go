@@ -34,6 +34,8 @@ type shard struct {
 	inversion *inversion
 
 	topology.Shard
+	// readyBy is ReadyAt by the node's own clock, since an election does not wait for placement's.
+	readyBy uint64
 	// horizon is the time up to which its steps are on the tape.
 	horizon uint64
 	// share is its part of the changes of the streams that write it.
@@ -76,7 +78,7 @@ func (n *node) leadLocked(id uint64, version uint64) (*shard, *errorpb.Error) {
 		return nil, notLeader(id, next)
 	case s == nil:
 		return nil, regionNotFound(id)
-	case n.clock.now() < s.ReadyAt:
+	case n.clock.now() < s.ReadyAt && n.clock.local() < s.readyBy:
 		return nil, notLeader(id, topology.NoNode)
 	case uint64(s.Version) != version:
 		return nil, n.epochNotMatch(s.Shard)
@@ -192,7 +194,7 @@ func (n *node) grantLocked(grants []topology.Shard, entries []mvcc.Entry) {
 		if n.byID[grant.ID] != nil {
 			continue
 		}
-		s := &shard{Shard: grant}
+		s := &shard{Shard: grant, readyBy: n.clock.local() + grant.ReadyAt - min(n.clock.now(), grant.ReadyAt)}
 		s.registrations, s.locks = s.fewRegistrations[:0], s.fewLocks[:0]
 		n.shards.Set(s.Span.Lo, s)
 		n.byID[s.ID] = s

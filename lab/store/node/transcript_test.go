@@ -64,6 +64,33 @@ func TestANodeSendsTheSameBytesAtTheSameTimes(t *testing.T) {
 	}
 }
 
+func TestAHandOffEndsWhileTheStoresClockStands(t *testing.T) {
+	s, err := scenario.Parse([]byte(transcribed))
+	expectNil(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		n, standing := newNode(s, 0), workload.TS(time.Now())
+		expectNil(t, n.recorder.open(t.TempDir(), func(err error) { t.Error(err) }))
+		defer n.recorder.kept.close()
+		shards := slices.Collect(topology.NewTable(&s.Store, n.layout).Over(workload.Span{Hi: n.layout.End()}))
+		u := &uplink{node: n, answered: make(chan struct{}, 1)}
+		leadsAfter := func(update link.Update) bool {
+			u.beat(false, false)
+			update.Tick = &link.Tick{TS: standing}
+			expectNil(t, u.apply(&update))
+			<-u.answered
+			_, refusal := n.leadLocked(shards[0].ID, uint64(shards[0].Version))
+			return refusal == nil
+		}
+		leadsAfter(link.Update{Origin: standing})
+		shards[0].ReadyAt = standing + workload.Second
+		early := leadsAfter(link.Update{Grants: shards[:1]})
+		time.Sleep(2 * time.Second)
+		if late := leadsAfter(link.Update{}); early || !late {
+			t.Errorf("it leads during the hand-off: %t, and afterwards: %t", early, late)
+		}
+	})
+}
+
 func expectNil(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
