@@ -234,6 +234,8 @@ func (s *stream) checkEnd() {
 	s.g.result.Counts.Streams++
 	switch {
 	case !s.Lingered:
+	case s.g.Superseded != 0 && s.g.Replaced == 0 && !s.fencedBy(s.Ended):
+		s.fail(Delivered, "the call that was to end its generation was never answered")
 	case !s.reopenedAfterImport():
 		s.fail(Fenced, "it was never cut off after a takeover, a seek or a delete")
 	case s.watermark < s.g.history.EndTS:

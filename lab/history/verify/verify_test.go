@@ -195,6 +195,8 @@ var bugs = []variation{
 	{"a hash that no part has", verify.Parts, func(p *play) { p.g.Parts = []record.Share{{Hashed: p.g.Keys, Parts: 2}} }},
 	{"a key in no part", verify.Parts, func(p *play) { p.g.Parts[0].Whole = record.Ranges{{Start: []byte("b")}} }},
 	{"a replaced consumer reads on", verify.Fenced, func(p *play) { p.first.Lingered = true }},
+	{"a consumer reads on after a seek", verify.Fenced, func(p *play) { p.third.Lingered, p.g.Superseded, p.g.Replaced = true, 9000, 9001 }},
+	{"a consumer reads on after a seek that got no answer", verify.Delivered, func(p *play) { p.third.Lingered, p.g.Superseded = true, 9000 }},
 	{"a replaced consumer reconnects", verify.Fenced, func(p *play) { p.third.Consumer = 0 }},
 	{"a replaced consumer opens", verify.Fenced, (*play).reopenFirst},
 	{"a replaced consumer is served while etcd is away", verify.Fenced, func(p *play) { p.third.Consumer, p.Outages = 0, []record.Period{{Ended: 400}} }},
