@@ -92,7 +92,9 @@ type Batches struct {
 	// keys and replanTS are those of the last Opened.
 	keys     *Keys
 	replanTS uint64
-	err      error
+	// tables is as of the last event.
+	tables *row.Tables
+	err    error
 }
 
 // Batch is what one position covers beyond the last. Store both in one transaction, and resume
@@ -182,6 +184,8 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 			}
 			b.split.short, b.preface.ClearedIDs = nil, append(b.preface.ClearedIDs, event.ClearedIDs...)
 		}
+		tables := b.tables
+		b.tables = event.tables
 		switch event.Kind {
 		case Opened:
 			b.held.DropAll()
@@ -189,14 +193,18 @@ func (b *Batches) Next(ctx context.Context) (*Batch, error) {
 		case Tables:
 			b.preface.Tables = append([]*fairfeedv1.Table{}, event.Tables...)
 		case SchemaChange:
+			earlier, err := b.handBefore(ctx, event.Epoch, tables)
 			b.preface.TableChanges = event.TableChanges
-			b.repeat(event)
+			if b.repeat(event); earlier != nil || err != nil {
+				return earlier, err
+			}
 		case Clear:
 			b.undo(event.Keys.Bounds(), max(event.TS, 1))
-			if b.split.endTS != 0 {
-				return b.handBefore(ctx, event)
-			}
+			earlier, err := b.handBefore(ctx, event.Epoch, tables)
 			b.preface.Clear, b.preface.ClearTS = append(b.preface.Clear, *event.Keys), event.TS
+			if earlier != nil || err != nil {
+				return earlier, err
+			}
 		case ClearOwn:
 			b.preface.ClearOwn = append(b.preface.ClearOwn, *event.Keys)
 		case Reassigned:

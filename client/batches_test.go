@@ -173,6 +173,30 @@ func TestAFullDiskSplitsABatch(t *testing.T) {
 	}
 }
 
+// With OrderByTable, a split can reach past schema changes that have yet to come.
+func TestASchemaChangeWithinASplitBeginsABatch(t *testing.T) {
+	large := putAt("large", 9)
+	large.Value = make([]byte, 1000)
+	checkpoint := func(ts uint64) Event { return Event{Kind: Checkpoint, TS: ts, Position: []byte("position")} }
+	ddl := func(ts uint64, table string) Event {
+		return Event{Kind: SchemaChange, TS: ts, TableChanges: []*fairfeedv1.TableChange{{After: &fairfeedv1.Table{Name: table}}}}
+	}
+	batches := newBatches(playEvents(
+		rowsEvent(large), rowsEvent(putAt("a", 2)), checkpoint(2), ddl(3, "first"), rowsEvent(putAt("a", 4)),
+		checkpoint(5), ddl(6, "second"), rowsEvent(putAt("b", 7)), checkpoint(9),
+	), BatchOptions{MemoryBytes: 200, Disk: NewDisk(t.TempDir(), 500), Split: true})
+	for _, want := range []string{" [large@009] ", " [a@002] ", "first [a@004] ", "second [b@007] position"} {
+		batch, changes := nextBatch(t, batches)
+		var altered string
+		for _, c := range batch.TableChanges {
+			altered += c.After.Name
+		}
+		if got := fmt.Sprintf("%s %s %s", altered, changes, batch.Position); got != want {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestADiskThatFailsSplitsABatchAsAFullOneDoes(t *testing.T) {
 	notADirectory := filepath.Join(t.TempDir(), "file")
 	if err := os.WriteFile(notADirectory, nil, 0o600); err != nil {

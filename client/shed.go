@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 var errShed = errors.New("changes that were far ahead of their watermark were dropped for lack of disk, and a new stream will bring them again")
@@ -37,12 +38,13 @@ func (s *split) overflow(newest, replanTS uint64) {
 	}
 }
 
-// handBefore hands over all that a split holds, since a batch's clears precede its changes. The clear begins the next.
-func (b *Batches) handBefore(ctx context.Context, cleared Event) (*Batch, error) {
+// handBefore hands over all that a split holds, since a batch's clears and schema change precede its changes. Outside a split it returns nil.
+func (b *Batches) handBefore(ctx context.Context, epoch uint64, tables *row.Tables) (*Batch, error) {
+	if b.split.endTS == 0 {
+		return nil, nil
+	}
 	b.split.overflow(b.held.Newest(), b.replanTS)
-	batch, err := b.hand(ctx, Event{TS: b.split.endTS, Epoch: cleared.Epoch})
-	b.preface.Clear, b.preface.ClearTS = []Keys{*cleared.Keys}, cleared.TS
-	return batch, err
+	return b.hand(ctx, Event{TS: b.split.endTS, Epoch: epoch, tables: tables})
 }
 
 // fallShort takes a checkpoint below the end. Those of an exact snapshot stand still, and so never pass the first end.
