@@ -35,6 +35,8 @@ type Cursor struct {
 
 	// Above says that its reader has every change up to that timestamp. A batch may still repeat some.
 	Above uint64
+	// Enough is how many bytes end a batch at its next stamp.
+	Enough int
 
 	log *Log
 	// all changes under Log.mu. The cursor has read the blocks before front for all but ranges, and reads only those until it is back there.
@@ -74,8 +76,8 @@ type Batch struct {
 	Resolved uint64
 	// Covers is the time in which these blocks were written.
 	Covers time.Duration
-	// More says that the cursor has not reached the end.
-	More bool
+	// More says that the cursor has not reached the end, and Early that the batch is not full, but Enough.
+	More, Early bool
 	// Refused is the size that MayHold refused, or 0.
 	Refused int
 
@@ -95,7 +97,7 @@ func (b *Batch) Recycle() {
 
 // NewCursor returns one with no keys.
 func (l *Log) NewCursor() *Cursor {
-	c := &Cursor{log: l, turnBytes: BatchBytes, Pace: new(scratch.Pace), spans: make(map[*segment]scratch.Span)}
+	c := &Cursor{log: l, Enough: BatchBytes, turnBytes: BatchBytes, Pace: new(scratch.Pace), spans: make(map[*segment]scratch.Span)}
 	c.AwaitDisk = func(done <-chan struct{}) error { <-done; return nil }
 	c.MayHold = func(int) bool { return true }
 	return c
@@ -224,7 +226,10 @@ func (c *Cursor) Read() (batch Batch, err error) {
 		c.highTS, batch.Covers = b.highTS, batch.Covers+b.covers
 		batch.LowTS, batch.Resolved = min(batch.LowTS, b.lowTS), max(batch.Resolved, c.stampOf(b))
 		batch.HasPrevious = batch.HasPrevious || b.hasPrevious
-		c.SkipTo(c.Passed() + 1)
+		if c.SkipTo(c.Passed() + 1); batch.Resolved > c.Above && c.runBytes+len(c.fromDisk) > c.Enough {
+			batch.Early = c.runBytes+len(c.fromDisk) < BatchBytes
+			break
+		}
 	}
 	batch.More = c.Passed() < c.log.length()
 	return batch, nil

@@ -35,6 +35,8 @@ type reader struct {
 	life, lived int
 	// mishap happens once, at a change that comes from the log.
 	mishap func()
+	// advanced, if set, is told of each watermark.
+	advanced func(from, to uint64)
 	// replayed is the keys that legs have said they would send again.
 	replayed keys.Set
 	// inStep counts the messages of old changes that came in time order.
@@ -91,6 +93,9 @@ func (r *reader) receive(message *pullerv1.ReadResponse) error {
 	}
 	if message.Snapshot {
 		return r.receiveRows(message)
+	}
+	if r.advanced != nil && message.ResolvedTs > r.ts {
+		r.advanced(r.ts, message.ResolvedTs)
 	}
 	if message.InStep {
 		r.inStep++

@@ -62,6 +62,22 @@ func TestALargeBlockOfSeveralRunsArrivesWhole(t *testing.T) {
 	})
 }
 
+// A consumer can acknowledge only at a watermark, and may be too slow to get through a whole batch in its life.
+func TestASmallBacklogComesWithManyWatermarks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		defer m.log.Pin(keys.Set{keys.Everything}, 0).Close()
+		r := &reader{model: m, service: service, established: true, ts: now()}
+		began, longest := r.ts, time.Duration(0)
+		r.advanced = func(from, to uint64) { longest = max(longest, tso.Sub(to, from)) }
+		time.Sleep(30 * time.Second)
+		r.readDuring(t, func() { time.Sleep(time.Second) })
+		if read := tso.Sub(r.ts, began); read < 25*time.Second || longest > read/8 {
+			t.Errorf("it read %v, with up to %v between two watermarks", read, longest)
+		}
+	})
+}
+
 // One shard of seven has a gap twice a second, and the store resolves a second behind.
 func TestSteadyGapsDoNotStopALeg(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
