@@ -1,5 +1,6 @@
 """Sends one session's acknowledgements in the background."""
 
+import logging
 import threading
 import time
 
@@ -12,6 +13,8 @@ from fairfeed.connection import TEMPORARY, Connection, Error
 INTERVAL_S = 1.0
 TIMEOUT_S = 2.0
 
+log = logging.getLogger("fairfeed")
+
 
 class Acks:
     """Holds the latest position to acknowledge, and the refusal that ended the session, if any has come."""
@@ -20,7 +23,7 @@ class Acks:
         self._connection, self._name = connection, name
         self.position = self._sent = b""
         self.refusal: Error | None = None
-        self._timeout_s = TIMEOUT_S
+        self._timeout_s, self._told = TIMEOUT_S, ""
         self._ended = threading.Event()
         threading.Thread(target=self._run, name="fairfeed-acks", daemon=True).start()
 
@@ -38,6 +41,9 @@ class Acks:
         except Error as error:
             # A later acknowledgement covers this one, also once a full etcd has room again.
             if error.code in (*TEMPORARY, grpc.StatusCode.RESOURCE_EXHAUSTED):
+                if self._told != str(error):
+                    self._told = str(error)
+                    log.warning("cannot acknowledge: %s; trying again", error)
                 return False
             self.refusal = error
         finally:

@@ -53,7 +53,7 @@ class Connection:
             tls = setting(None, "TLS").lower() not in ("", "0", "f", "false")
         self._credentials = grpc.ssl_channel_credentials(authority.encode() or None) if tls or authority or urls[0].startswith("https://") else None
         self._token, self._token_file = setting(token, "TOKEN"), "" if token else setting(token_file, "TOKEN_FILE")
-        self._authorization()  # so that a missing file is told at once
+        read_text(self._token_file)  # so that a missing file is told at once
         self.patience_s = SILENCE_S
         self._channel = self._connect()
 
@@ -69,7 +69,10 @@ class Connection:
         return grpc.insecure_channel(self.server, options)
 
     def _authorization(self) -> list[tuple[str, str]]:
-        token = read_text(self._token_file) or self._token  # read each time, since tokens are rotated
+        try:
+            token = read_text(self._token_file) or self._token  # read each time, since tokens are rotated
+        except (OSError, UnicodeDecodeError) as error:
+            raise Error(grpc.StatusCode.UNAVAILABLE, f"cannot read the token: {error}") from None
         return [("authorization", f"Bearer {token}")] if token else []
 
     def move_on(self) -> None:

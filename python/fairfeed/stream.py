@@ -76,13 +76,15 @@ class Stream:
                 try:
                     yield from self._follow(request)
                 except Error as error:
-                    if error.code not in (*TEMPORARY, *ASK_ANEW):
+                    # A caller that acknowledges for itself may have work open, which must not outlast its turn.
+                    if error.code not in (*TEMPORARY, *ASK_ANEW) or error.code in ASK_ANEW and self._acks and not self._auto_ack:
                         raise
                     if told != (told := f"{self._connection.server}: {error}"):
                         log.warning("%s; trying again", told)
                     if error.code in ASK_ANEW:
                         request = self._ask_anew()
                     else:
+                        request.position = self._acks.position if self._acks else b""
                         self._connection.move_on()
                 time.sleep(RETRY_S)
 
@@ -130,7 +132,6 @@ class Stream:
         request.session, request.unless_connected = opened.session, False
 
     def _pass(self, request: api.SubscribeRequest, checkpoint: api.Checkpoint) -> None:
-        request.position = checkpoint.position
         if checkpoint.watermark > self.watermark:
             self.watermark = request.last_watermark = checkpoint.watermark
             self._connection.patience_s = SILENCE_S
@@ -150,6 +151,7 @@ def subscribe(
     """Returns a stream of one part, by default any that has no consumer. It displaces no other consumer, and waits for its turn.
 
     A row counts as handled once the loop asks for the next. With auto_ack=False, read events() and call ack.
+    A reconnect then brings again all that follows the last ack, and a takeover or a seek raises Error with ABORTED.
     The other settings are the command's flags, and default to its variables, such as FAIRFEED_SERVER.
     """
     first = api.SubscribeRequest(name=name, part=part or 0, any_part=part is None, unless_connected=part is not None)

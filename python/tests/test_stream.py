@@ -2,11 +2,13 @@
 
 import pickle
 import queue
+import tempfile
 import threading
 import time
 import unittest
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import fairfeed
 import grpc
@@ -119,6 +121,39 @@ class StreamTest(unittest.TestCase):
             events = stream.events()
             *_, earlier, _ = (next(events) for _ in range(4))
             stream.ack(earlier.checkpoint.position)
+            self.assertEqual(puller.acked.get(timeout=PATIENCE_S), b"10")
+
+    def test_a_caller_that_acknowledges_hears_that_its_turn_is_over(self) -> None:
+        puller = Puller(self, [grpc.StatusCode.ALREADY_EXISTS], [*opening(7), rows(1), grpc.StatusCode.ABORTED], [grpc.StatusCode.NOT_FOUND])
+        with self.assertRaises(fairfeed.Error) as raised:
+            list(fairfeed.subscribe("s", part=2, auto_ack=False, server=puller.address).events())
+        self.assertEqual(raised.exception.code, grpc.StatusCode.ABORTED)
+
+    def test_a_reconnect_brings_again_what_the_caller_has_not_acknowledged(self) -> None:
+        broken = grpc.StatusCode.UNAVAILABLE
+        scripts = [*opening(7), checkpoint(5), broken], [*opening(7), checkpoint(10), rows(1), checkpoint(20), broken], [grpc.StatusCode.NOT_FOUND]
+        puller = Puller(self, *scripts)
+        with self.assertRaises(fairfeed.Error), fairfeed.subscribe("s", auto_ack=False, server=puller.address) as stream:
+            for event in stream.events():
+                if isinstance(event, Event) and event.checkpoint.resume_ts == 10:
+                    stream.ack(event.checkpoint.position)
+        self.assertEqual([(r.session, r.position, r.last_watermark) for r in puller.requests[1:]], [(7, b"", 5), (7, b"10", 20)])
+
+    def test_acknowledgements_go_on_once_the_token_file_is_back(self) -> None:
+        puller = Puller(self, [*opening(7), checkpoint(10)])
+        token = Path(self.enterContext(tempfile.TemporaryDirectory()), "token")
+        token.write_text("old")
+        with fairfeed.subscribe("s", auto_ack=False, server=puller.address, token_file=token) as stream:
+            events = stream.events()
+            *_, last = (next(events) for _ in range(3))
+            token.unlink()
+            with self.assertLogs("fairfeed") as logged:
+                stream.ack(last.checkpoint.position)
+                for _ in range(PATIENCE_S * 10):
+                    if logged.records:
+                        break
+                    time.sleep(0.1)
+            token.write_text("new")
             self.assertEqual(puller.acked.get(timeout=PATIENCE_S), b"10")
 
     def test_raw_keys_are_not_passed_over(self) -> None:
