@@ -80,7 +80,7 @@ func parseGrants(contents [][]byte) (*accessList, error) {
 }
 
 // salvageGrants applies the good lines of a wrong file, so that a typo does not keep revoked tokens alive. A token on a
-// wrong line keeps only what that line still asks for. A file with no good line and no known token is taken for a failed copy.
+// wrong line keeps only what that line still asks for.
 func salvageGrants(contents [][]byte, previous *accessList) *accessList {
 	list := &accessList{grants: map[[sha256.Size]byte]grant{}}
 	wrongLines := map[[sha256.Size]byte][][]string{}
@@ -93,9 +93,6 @@ func salvageGrants(contents [][]byte, previous *accessList) *accessList {
 				wrongLines[digest] = append(wrongLines[digest], words)
 			}
 		}
-	}
-	if len(list.grants)+len(wrongLines) == 0 {
-		return previous
 	}
 	if list.peerToken == "" { // That cannot be meant: the pullers would refuse each other.
 		list.peerToken = previous.peerToken

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -111,6 +112,37 @@ func TestAFileThatLostItsPeerTokenKeepsThePreviousOne(t *testing.T) {
 		}
 		if _, err := list.admit("Bearer "+revoked, AnyRole, "a call"); err == nil {
 			t.Errorf("with the line %q, a removed token still works", peerLine)
+		}
+	}
+}
+
+func TestAFileThatIsEmptiedRemovedOrUnreadableRevokes(t *testing.T) {
+	const admin, peer = "admin-0123456789abcdef", "peer-0123456789abcdef"
+	for name, spoil := range map[string]func(path string) error{
+		"emptied":  func(path string) error { return os.WriteFile(path, nil, 0o600) },
+		"garbled":  func(path string) error { return os.WriteFile(path, []byte("nobody"), 0o600) },
+		"removed":  os.Remove,
+		"a folder": func(path string) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o700)) },
+	} {
+		path := filepath.Join(t.TempDir(), "access")
+		write := func() error { return os.WriteFile(path, []byte("admin "+admin+"\npeer "+peer), 0o600) }
+		if err := write(); err != nil {
+			t.Fatal(err)
+		}
+		guard, err := Load(Files{Access: path})
+		if err = errors.Join(err, spoil(path)); err != nil {
+			t.Fatal(err)
+		}
+		admits := func(token string) bool {
+			_, _ = guard.access.reload()
+			_, err := guard.access.get().admit("Bearer "+token, AnyRole, "a call")
+			return err == nil
+		}
+		if admits(admin) || !admits(peer) || !guard.access.stale() {
+			t.Errorf("%s: admin %t, peer %t, stale %t", name, admits(admin), admits(peer), guard.access.stale())
+		}
+		if err := errors.Join(os.RemoveAll(path), write()); err != nil || !admits(admin) || guard.access.stale() {
+			t.Errorf("%s: the file does not count once it is back: %v", name, err)
 		}
 	}
 }

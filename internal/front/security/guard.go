@@ -92,7 +92,7 @@ func (g *Guard) Run(ctx context.Context, address string, logger *slog.Logger) {
 			wasStale := r.stale()
 			switch changed, err := r.reload(); {
 			case err != nil && (changed || !wasStale):
-				logger.Error("keeping the previous credentials for what cannot be read", "error", err)
+				logger.Error("cannot use credentials; an access file grants only what it still says, and a certificate stays as it was", "error", err)
 			case err == nil && changed:
 				logger.Info("reloaded credentials", "files", r.String())
 			}

@@ -2,10 +2,12 @@ package security
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/fairfeed/fairfeed/internal/base/textfile"
 )
@@ -23,7 +25,7 @@ type reloader interface {
 type watched[T any] struct {
 	paths []string
 	parse func(contents [][]byte) (T, error)
-	// salvage, if set, returns what is in force when parse fails. By default that is the last good value.
+	// salvage, if set, returns what is in force when the files are wrong or unreadable. By default that is the last good value.
 	salvage func(contents [][]byte, previous T) T
 
 	current atomic.Pointer[loaded[T]]
@@ -31,6 +33,7 @@ type watched[T any] struct {
 
 	// Only reload touches these.
 	contents [][]byte
+	wasRead  bool
 	parseErr error
 }
 
@@ -55,18 +58,22 @@ func (w *watched[T]) String() string { return strings.Join(w.paths, " and ") }
 func (w *watched[T]) reload() (changed bool, err error) {
 	defer func() { w.failed.Store(err != nil) }()
 	contents := make([][]byte, len(w.paths))
-	for i, path := range w.paths {
-		if contents[i], err = textfile.Read(path); err != nil {
-			return false, err
-		}
+	for i := 0; i < len(w.paths) && err == nil; i++ {
+		contents[i], err = textfile.Read(w.paths[i])
 	}
-	if slices.EqualFunc(contents, w.contents, bytes.Equal) {
+	if errno, _ := errors.AsType[syscall.Errno](err); err != nil && (w.salvage == nil || errno.Temporary()) { // Such as EMFILE, which says nothing of the file.
+		return false, err
+	}
+	if slices.EqualFunc(contents, w.contents, bytes.Equal) && (err == nil) == w.wasRead {
 		return false, w.parseErr
 	}
-	value, err := w.parse(contents)
-	w.contents, w.parseErr = contents, nil
-	if err != nil {
-		w.parseErr = fmt.Errorf("%s: %w", w, err)
+	var value T
+	if w.contents, w.wasRead = contents, err == nil; w.wasRead {
+		if value, err = w.parse(contents); err != nil {
+			err = fmt.Errorf("%s: %w", w, err)
+		}
+	}
+	if w.parseErr = err; err != nil {
 		if w.salvage == nil || w.current.Load() == nil {
 			return true, w.parseErr
 		}

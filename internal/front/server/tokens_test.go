@@ -156,7 +156,7 @@ func TestRevokingEndsOnlyThatTokensStreams(t *testing.T) {
 	}
 }
 
-func TestBadAccessFileLeavesTheOldOneInForce(t *testing.T) {
+func TestABadAccessFileIsReportedAndAnEmptyOneRevokes(t *testing.T) {
 	t.Parallel()
 	f, files := startSecure(t)
 	staleIs := func(value string) func() bool {
@@ -165,9 +165,12 @@ func TestBadAccessFileLeavesTheOldOneInForce(t *testing.T) {
 			return strings.Contains(metrics, "\nfairfeed_credentials_stale "+value)
 		}
 	}
-	replaceFile(t, files.Access, "")
+	replaceFile(t, files.Access, accessFile+"\nnonsense")
 	eventually(t, "the report of a bad file", staleIs("1"))
-	f.subscribe("consumer"+suffix, "orders")
+	stream := f.subscribe("consumer"+suffix, "orders")
+	replaceFile(t, files.Access, "")
+	_, err := stream.Recv()
+	wantCode(t, "a token of an emptied file", err, codes.Unauthenticated)
 	replaceFile(t, files.Access, accessFile)
 	eventually(t, "the recovery", staleIs("0"))
 }
