@@ -45,7 +45,7 @@ func (i Identity) Credentials(env destination.Environment) (*credentials.Credent
 	if err := cmp.Or(accessErr, secretErr, tokenErr); err != nil {
 		return nil, err
 	}
-	client, own := &http.Client{Timeout: callTimeout}, credentials.NewStaticV4(accessKey, secretKey, token)
+	client, own := destination.HTTPClient(http.DefaultTransport, callTimeout), credentials.NewStaticV4(accessKey, secretKey, token)
 	if i.accessKey == "" {
 		if !env.AWSRole {
 			return nil, errors.New("the URI has no access-key and secret-access-key, and the process was started without --sink-aws-role")

@@ -23,11 +23,15 @@ type JSONClient struct {
 // StatusError is an answer other than 2xx.
 type StatusError struct {
 	Code int
-	// Body is only its start.
-	Body string
+	// Body is only its start. Error leaves it out if it echoes the request's credentials.
+	Body   string
+	echoes bool
 }
 
 func (e StatusError) Error() string {
+	if e.echoes {
+		e.Body = echoNote
+	}
 	return fmt.Sprintf("%d %s: %.300s", e.Code, http.StatusText(e.Code), e.Body)
 }
 
@@ -65,8 +69,8 @@ func (c *JSONClient) call(ctx context.Context, method, path string, request, res
 	}
 	defer answer.Body.Close()
 	if answer.StatusCode/100 != 2 {
-		start, _ := io.ReadAll(io.LimitReader(answer.Body, 4<<10))
-		return StatusError{answer.StatusCode, string(start)}
+		start, _ := io.ReadAll(io.LimitReader(answer.Body, maxErrorBytes))
+		return StatusError{answer.StatusCode, string(start), Echoes(string(start), credentialsOf(sent))}
 	}
 	if body, err = io.ReadAll(answer.Body); err != nil || response == nil {
 		return err

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -52,6 +54,26 @@ func (e Environment) Read(secret Secret) (string, error) {
 		return "", fmt.Errorf("secret %q is empty", secret)
 	}
 	return text, nil
+}
+
+// A reply echoes a secret if it has so many of its bytes in a row, or the whole of a shorter word.
+const echoBytes = 5
+
+// Echoes reports whether a server's words repeat part of a secret, or of an Authorization header.
+func Echoes(words string, secrets ...string) bool {
+	for _, secret := range secrets {
+		unescaped, _ := url.QueryUnescape(secret)
+		password, _ := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "Basic "))
+		forms := strings.Join([]string{secret, unescaped, string(password)}, " ")
+		for word := range strings.FieldsFuncSeq(forms, func(r rune) bool { return strings.ContainsRune(" \r\n/&=:", r) }) {
+			for at := range max(len(word)-echoBytes, 0) + 1 {
+				if len(word) > 1 && strings.Contains(words, word[at:min(at+echoBytes, len(word))]) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // TLS names the PEM files of a connection. Without CA, the system's authorities verify the server.

@@ -43,7 +43,7 @@ func (r *Registry) call(env destination.Environment, request func(*sr.Client) er
 		return err
 	}
 	defer transport.CloseIdleConnections()
-	options := []sr.ClientOpt{sr.URLs(strings.TrimSuffix(r.url, "/")), sr.HTTPClient(&http.Client{Transport: transport})}
+	options := []sr.ClientOpt{sr.URLs(strings.TrimSuffix(r.url, "/")), sr.HTTPClient(destination.HTTPClient(transport, 0))}
 	if r.user != "" {
 		options = append(options, sr.BasicAuth(r.user, password))
 	}

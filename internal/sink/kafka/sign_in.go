@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 
@@ -72,7 +71,7 @@ func parseOAuth(params *destination.Params) signIn {
 		}
 		transport.DisableKeepAlives = true
 		config.ClientSecret, err = env.Read(secret)
-		tokens := config.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, &http.Client{Transport: transport, Timeout: tokenTimeout}))
+		tokens := config.TokenSource(context.WithValue(context.Background(), oauth2.HTTPClient, destination.HTTPClient(transport, tokenTimeout, config.ClientSecret)))
 		return oauth.Oauth(func(context.Context) (oauth.Auth, error) {
 			token, err := tokens.Token()
 			if err != nil {
