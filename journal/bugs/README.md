@@ -70,6 +70,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
+- [A stale page from a new leader could miss a commit](stale-page-from-a-leader-misses-commits.md)
 - [A shard that was lost before its split was recorded went unnoticed](shard-lost-before-it-is-recorded.md)
 - [A table's shard that was lost while no puller ran went unnoticed](restart-forgets-split-tables.md)
 - [A silent rollback held a watermark without end](silent-rollback-holds-watermark.md)
@@ -193,6 +194,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Memory
 
+- [A slow reader's long turn ended between two of its writes](long-turn-ends-between-writes.md)
 - [The program's own pages took a puller past 128 MiB](small-rows-pass-128-mib.md)
 - [Transactions that are large for its limit take a puller past it](large-transactions-pass-small-memory.md)
 - [When definitions filled their share, a healthy stream was refused](full-definitions-end-healthy-stream.md)
@@ -412,6 +414,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
+- [A slow worker could acknowledge nothing of a backlog](backlog-has-no-checkpoint.md)
+- [Python's acknowledgements ended when the token's file was away](python-acks-end-at-token-rotation.md)
+- [A Python program was not told that its turn was over](python-hides-lost-turn.md)
+- [A split batch dropped a schema change](split-batch-drops-schema-change.md)
 - [A narrowed stream never learned of new pullers](narrowed-consumer-loses-replaced-pullers.md)
 - [After `change --parts --changes-only`, `Batches` repeats what was stored but not acknowledged](batches-repeat-after-parts-change-with-no-scan.md)
 - [With one puller frozen, `consume --ack` displaced a live consumer](consume-displaces-when-a-puller-is-silent.md)
@@ -731,6 +737,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [HTTP clients followed redirects, and quoted their own secrets](http-clients-follow-redirects.md)
+- [A backtick in a string hid a generated column's source](backtick-hides-generated-columns-source.md)
+- [`LIKE` took one emoji for another](like-takes-one-emoji-for-another.md)
+- [An emptied or removed access file left every token valid](missing-access-file-keeps-tokens.md)
 - [A condition moved to another column of its name, and sent the withheld rows](condition-moves-to-another-column.md)
 - [An epoch just before a rescan's showed an Iceberg table empty](epoch-before-the-rescan-empties-a-table.md)
 - [A replay sent a table that had waited, under a name that was admitted later](replay-sends-a-table-that-waited.md)
@@ -810,6 +820,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The project's own tests
 
+- [The history check called an unanswered seek `fenced`](unanswered-seek-called-fenced.md)
+- [A hand-off in the stand-in waited for PD's clock](hand-off-waits-for-the-clock.md)
+- [A test of the watchdog tied with its alarm](watchdog-test-ties-with-its-alarm.md)
 - [A MariaDB that a test had killed could not recover](killed-test-server-tears-a-page.md)
 - [The conformance test could miss the middle of a snapshot](conformance-misses-its-snapshot.md)
 - [A test's `create` had one second to reach a webhook](late-request-test-asserts-speed.md)

@@ -92,11 +92,19 @@ func TestConditionsPickTheRowsThatMySQLDoes(t *testing.T) {
 			func() string { return generate(depth+1) + pick(" AND | or ") + generate(depth+1) },
 		}[random.IntN(max(10-depth, 6))]()
 	}
-	for failures, n := 0, 0; n < 3000 && failures < 20; n++ {
-		text := generate(0)
-		if n%2 == 0 {
-			text += pick(" AND | OR ") + generate(0)
+	var texts []string
+	for n := range 3000 {
+		if texts = append(texts, generate(0)); n%2 == 0 {
+			texts[n] += pick(" AND | OR ") + generate(0)
 		}
+	}
+	for i, family := range families {
+		if family.values == words {
+			texts = append(texts, columns[i][0]+" LIKE '😀%'", columns[i][0]+" LIKE '😁%'")
+		}
+	}
+	for failures, n := 0, 0; n < len(texts) && failures < 20; n++ {
+		text := texts[n]
 		got := map[string]bool{}
 		for _, event := range events {
 			var matches func([]client.Value) bool

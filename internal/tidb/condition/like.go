@@ -19,7 +19,7 @@ func like(columns []*fairfeedv1.Column, name string, pattern token) (test, error
 	if d.weigh == nil {
 		return nil, fmt.Errorf("its column %q is of type %s, and LIKE takes only strings", name, columns[place].Type)
 	}
-	m := &likeMatcher{pattern: []byte(pattern.value), weigh: d.weigh}
+	m := &likeMatcher{pattern: []byte(pattern.value), weigh: d.weigh, exactBeyondBMP: d == unicodeCI}
 	return func(values []row.Value) truth {
 		switch v := values[place]; {
 		case v.IsNull() || pattern.kind == null:
@@ -35,6 +35,8 @@ type likeMatcher struct {
 	pattern     []byte
 	weigh       func(key, text []byte) []byte
 	left, right []byte
+	// exactBeyondBMP is for a collation that gives all characters above U+FFFF one weight, which LIKE does not use.
+	exactBeyondBMP bool
 }
 
 // matches goes back only to the last %, so its time is at most the product of the two lengths.
@@ -71,6 +73,9 @@ func (m *likeMatcher) matches(text []byte, binary bool) bool {
 }
 
 func (m *likeMatcher) equal(a, b []byte) bool {
+	if m.exactBeyondBMP && max(len(a), len(b)) == utf8.UTFMax {
+		return bytes.Equal(a, b)
+	}
 	m.left, m.right = m.weigh(m.left[:0], a), m.weigh(m.right[:0], b)
 	return bytes.Equal(m.left, m.right)
 }

@@ -146,16 +146,25 @@ func (v view) leftOut() map[string]string {
 
 func byPosition(a, b *fairfeedv1.Column) int { return cmp.Compare(a.Position, b.Position) }
 
-var identifier = regexp.MustCompile("`(?:``|[^`])+`|[\\pL\\pM\\pN_$]+")
+const identifier = "`(?:``|[^`])+`|[\\pL\\pM\\pN_$]+"
 
-// mentioned returns the value of the first of names that an expression has. It may take a word in a string for one, and so errs on the side of leaving out.
+// readings find an expression's names without knowing strings, and then past strings with and without backslash escapes.
+var readings = []*regexp.Regexp{
+	regexp.MustCompile(identifier),
+	regexp.MustCompile(`(?s)'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|` + identifier),
+	regexp.MustCompile(`'[^']*'|"[^"]*"|` + identifier),
+}
+
+// mentioned returns the value of the first of names that an expression has by any reading, and so errs on the side of leaving out.
 func mentioned(expression string, names map[string]string) string {
-	for _, word := range identifier.FindAllString(strings.ToLower(expression), -1) {
-		if word[0] == '`' {
-			word = strings.ReplaceAll(word[1:len(word)-1], "``", "`")
-		}
-		if names[word] != "" {
-			return names[word]
+	for _, reading := range readings {
+		for _, word := range reading.FindAllString(strings.ToLower(expression), -1) {
+			if word[0] == '`' {
+				word = strings.ReplaceAll(word[1:len(word)-1], "``", "`")
+			}
+			if names[word] != "" {
+				return names[word]
+			}
 		}
 	}
 	return ""
