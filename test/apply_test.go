@@ -3,6 +3,9 @@ package test
 import (
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
@@ -55,4 +58,23 @@ func TestAPlanThatIsOutdatedByTheTimeOfItsAnswerIsNotApplied(t *testing.T) {
 	sh.fails(`(until grep -qs Apply asked; do sleep 0.1; done; fairfeed subscription change outdated --add-prefix outdated/c/ >&2; echo y) |
 		fairfeed apply -f s.yaml 2>asked || { cat asked >&2; false; }`, "changed since the plan was made")
 	sh.prints(`fairfeed subscription describe outdated --yaml`, "outdated/b/", "outdated/c/")
+}
+
+func TestARepeatedApplyNamesThePullerThatHasYetToFollowIt(t *testing.T) {
+	t.Parallel()
+	store, sh := bareStore(t)
+	startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir data`)
+	sh.ok(`fairfeed subscription create crm --prefix open/ --prefix secret/; printf 'name: crm\nprefixes: [open/]\n' >crm.yaml`)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{store.Placement.Address}, Logger: zap.NewNop()})
+	check(t, err)
+	defer etcd.Close()
+	const apply, silent = `fairfeed apply -f crm.yaml --force`, "/fairfeed/leases/grantors/127.0.0.1:1"
+	_, err = etcd.Put(t.Context(), silent, "{}")
+	check(t, err)
+	for range 2 {
+		sh.fails(apply, "puller 127.0.0.1:1 has not answered")
+	}
+	_, err = etcd.Delete(t.Context(), silent)
+	check(t, err)
+	sh.prints(apply, "1 unchanged")
 }

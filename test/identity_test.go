@@ -161,6 +161,21 @@ func TestClientsFollowTheirClusterToANewEtcd(t *testing.T) {
 	allList("after")
 }
 
+func TestAStatusTellsAnotherEtcdFromASilentOne(t *testing.T) {
+	t.Parallel()
+	_, sh := bareStore(t)
+	lost := newEtcdMember().start(t)
+	puller, address := startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir data --etcd `+lost.address)
+	sh.ok(`fairfeed subscription create orders --prefix a/`)
+	lost.stop()
+	(&etcdMember{address: lost.address, peer: proc.NewAddress()}).start(t)
+	c := clientOf(t, address)
+	puller.until("named the other etcd", func() bool {
+		list, err := c.ListSubscriptions(t.Context(), new(fairfeedv1.ListSubscriptionsRequest))
+		return err == nil && strings.Contains(list.Subscriptions[0].EtcdError, "another etcd answers at "+lost.address)
+	})
+}
+
 func TestPullerFollowsTheMembersOfItsEtcd(t *testing.T) {
 	t.Parallel()
 	_, sh := bareStore(t)

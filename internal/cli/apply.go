@@ -74,7 +74,7 @@ func (a *applier) run() error {
 	if err != nil {
 		return err
 	}
-	if err := a.print(plans); err != nil || a.dryRun || len(plans) == 0 {
+	if err := a.print(plans); err != nil || a.dryRun {
 		return err
 	}
 	if !forced(a.cmd) && slices.ContainsFunc(plans, func(p *plan) bool { return p.asks }) {
@@ -97,6 +97,10 @@ func (a *applier) run() error {
 				return fmt.Errorf("only the first %d of %d subscriptions are done, and apply may be repeated: %w", done, len(plans), err)
 			}
 		}
+	}
+	// An earlier run may have stored a change that some puller has yet to follow.
+	if _, err := call(a.invocation, a.api.ListSubscriptions, &fairfeedv1.ListSubscriptionsRequest{AwaitPullers: true}); err != nil || len(plans) == 0 {
+		return err
 	}
 	a.cmd.PrintErrln("Applied.")
 	return nil

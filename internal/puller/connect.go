@@ -136,8 +136,20 @@ func (p *Puller) dialOwnEtcd(ctx context.Context, last vet.Known[etcdID], own *a
 	}
 	own.Store(&found.ID)
 	return p.newEtcdClient(p.config.Etcd, found.Members, func(ctx context.Context, address string) (net.Conn, error) {
-		return servers.Dial(ctx, address, *own.Load())
+		conn, err := servers.Dial(ctx, address, *own.Load())
+		p.strangers.Store(address, errors.Is(err, vet.ErrStranger))
+		return conn, err
 	})
+}
+
+// stranger returns an address of the pullers' own etcd at which the last dial found another, or "".
+func (p *Puller) stranger() (found string) {
+	for address, isStranger := range p.strangers.Range {
+		if isStranger.(bool) {
+			found = max(found, address.(string))
+		}
+	}
+	return found
 }
 
 func (p *Puller) newEtcdClient(given, members []string, dial quorum.Dialer) (_ *clientv3.Client, err error) {

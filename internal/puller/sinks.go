@@ -50,10 +50,10 @@ func (p *Puller) newSinkHost(sixteenths int64, disk *scratch.Disk) *sink.Host {
 }
 
 func sinkOf(sub *catalog.Subscription) sink.Sink {
-	uri, version := sub.Sink()
+	_, version := sub.Sink()
 	return sink.Sink{
 		Source: destination.Source{Name: sub.Name, ID: sub.ID, PreviousValues: sub.AsksPreviousValues(), Tables: len(sub.Tables) > 0, KeysOnly: sub.KeysOnly},
-		URI:    uri, Generation: sub.Generation, Version: version, Parts: len(sub.Parts), Imported: sub.ImportTS(),
+		URI:    sub.SinkToRun(), Generation: sub.Generation, Version: version, Parts: len(sub.Parts), Imported: sub.ImportTS(),
 	}
 }
 

@@ -55,8 +55,6 @@ func assign(sinks []Sink, runners []roster.Runner) map[task]string {
 
 // place prefers the fittest runner, then one with the fewest of the sink's parts, and then goes by rendezvous hashing.
 func place(sinks []Sink, runners []roster.Runner) map[task]placement {
-	// A runner of the last release goes by hashing alone, and would leave a part to one that has declined it.
-	byFitness := !slices.ContainsFunc(runners, func(r roster.Runner) bool { return !r.Judges })
 	listed := map[roster.PartID][]int{}
 	for i, runner := range runners {
 		for _, part := range runner.Parts {
@@ -65,16 +63,16 @@ func place(sinks []Sink, runners []roster.Runner) map[task]placement {
 	}
 	placed, load := map[task]placement{}, make([]int, len(runners))
 	var waiting []task
-	sinks, parts := inTurn(sinks, runners, byFitness)
+	sinks, parts := inTurn(sinks, runners)
 	for _, sink := range sinks {
 		siblings := make([]int, len(runners))
 		for part := range parts[sink.ID] {
 			t := task{sink, part}
 			best, bestScore := -1, []uint64(nil)
 			for i, runner := range runners {
-				score := []uint64{0, uint64(siblings[i]), xxhash.Sum64String(fmt.Sprint(sink.ID, "/", part, "/", runner.Address))}
-				if byFitness {
-					score[0] = handicap(runner.FitnessFor(sink.setting()), slices.Contains(listed[t.id()], i))
+				score := []uint64{
+					handicap(runner.FitnessFor(sink.setting()), slices.Contains(listed[t.id()], i)),
+					uint64(siblings[i]), xxhash.Sum64String(fmt.Sprint(sink.ID, "/", part, "/", runner.Address)),
 				}
 				if load[i] < runner.Capacity && (best < 0 || slices.Compare(score, bestScore) < 0) {
 					best, bestScore = i, score
@@ -83,7 +81,7 @@ func place(sinks []Sink, runners []roster.Runner) map[task]placement {
 			load[best]++
 			siblings[best]++
 			at := placement{preferred: runners[best].Address, owner: runners[best].Address}
-			if running := listed[t.id()]; byFitness && len(running) > 0 && !slices.Contains(running, best) {
+			if running := listed[t.id()]; len(running) > 0 && !slices.Contains(running, best) {
 				if at.incumbent = runners[running[0]].Address; !runners[best].FitnessFor(sink.setting()).Ready {
 					waiting = append(waiting, t)
 				}
@@ -103,7 +101,7 @@ func place(sinks []Sink, runners []roster.Runner) map[task]placement {
 
 // inTurn returns the sinks in the order in which they choose runners, and by id how many of their parts have room.
 // Room goes by arrival, so a sink that is created or imported crowds nobody out. Those that fewer runners can run choose first.
-func inTurn(sinks []Sink, runners []roster.Runner, byFitness bool) (_ []Sink, parts map[uint64]int) {
+func inTurn(sinks []Sink, runners []roster.Runner) (_ []Sink, parts map[uint64]int) {
 	room, parts, unfit := 0, map[uint64]int{}, map[uint64]int{}
 	for _, runner := range runners {
 		room += runner.Capacity
@@ -113,7 +111,7 @@ func inTurn(sinks []Sink, runners []roster.Runner, byFitness bool) (_ []Sink, pa
 		parts[sink.ID] = min(sink.Parts, room)
 		room -= parts[sink.ID]
 		for _, runner := range runners {
-			if byFitness && runner.FitnessFor(sink.setting()).Unfit {
+			if runner.FitnessFor(sink.setting()).Unfit {
 				unfit[sink.ID] = (unfit[sink.ID] + 1) % len(runners) // If all are unfit, none is worse.
 			}
 		}

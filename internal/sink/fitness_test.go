@@ -54,7 +54,7 @@ func playFleets(t *testing.T, play func(*testing.T, *fleet)) {
 }
 
 func (f *fleet) add() *process {
-	p := &process{Runner: roster.Runner{Address: fmt.Sprint("host", len(f.processes)), Capacity: 40, Judges: true}}
+	p := &process{Runner: roster.Runner{Address: fmt.Sprint("host", len(f.processes)), Capacity: 40}}
 	p.fitness = fitness{self: p.Address, logger: slog.New(slog.DiscardHandler), check: func(Sink) <-chan error {
 		outcome := make(chan error, 1)
 		if f.works(p) {
@@ -180,7 +180,7 @@ func TestNoPartMovesUnlessAnotherProcessWouldDoBetter(t *testing.T) {
 // The older sink needs no secret, so the two could change places.
 func TestAPartLeavesAnUnfitProcessWhenAllAreFull(t *testing.T) {
 	sinks := []Sink{{Source: destination.Source{ID: 1}, Parts: 1}, {Source: destination.Source{ID: 2}, Parts: 1}}
-	runners := []roster.Runner{{Address: "host0", Capacity: 1, Judges: true}, {Address: "host1", Capacity: 1, Judges: true}}
+	runners := []roster.Runner{{Address: "host0", Capacity: 1}, {Address: "host1", Capacity: 1}}
 	newer := task{sinks[1], 0}
 	unfit := &runners[slices.IndexFunc(runners, func(r roster.Runner) bool { return r.Address == assign(sinks, runners)[newer] })]
 	unfit.Fitness = []roster.Fitness{{Sink: newer.setting(), Unfit: true}}
@@ -199,15 +199,6 @@ func TestAPartThatStartsAgainLeavesAnUnfitProcessAtOnce(t *testing.T) {
 		}
 		if f.pass(5 * reviewInterval); len(f.processes[0].Parts) > 0 {
 			t.Fatalf("it still has %d parts", len(f.processes[0].Parts))
-		}
-	})
-}
-
-func TestEveryPartRunsBesideAProcessOfTheLastRelease(t *testing.T) {
-	playFleets(t, func(t *testing.T, f *fleet) {
-		f.processes[0].cpu, f.processes[1].Judges = starvedCPU, false
-		if f.pass(time.Minute); f.starts > 0 {
-			t.Fatalf("%d parts went where that release does not expect them", f.starts)
 		}
 	})
 }

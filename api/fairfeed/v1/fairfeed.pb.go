@@ -3060,7 +3060,9 @@ func (x *CreateSubscriptionRequest) GetPreview() bool {
 }
 
 type ListSubscriptionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Waits as a change does, until every puller follows the changes so far. If one stays silent, it fails with UNAVAILABLE and names that.
+	AwaitPullers  bool `protobuf:"varint,1,opt,name=await_pullers,json=awaitPullers,proto3" json:"await_pullers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3093,6 +3095,13 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListSubscriptionsRequest) GetAwaitPullers() bool {
+	if x != nil {
+		return x.AwaitPullers
+	}
+	return false
 }
 
 // A listing leaves out key ranges and slowest shards; describe has them.
@@ -4071,6 +4080,10 @@ type ExportedSubscription struct {
 	CreatedPriority *SubscriptionSpec_Priority `protobuf:"varint,24,opt,name=created_priority,json=createdPriority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority,oneof" json:"created_priority,omitempty"`
 	// When its pause, scan rate, priority, sink or passed keys were last set, or 0. It orders the states of one epoch.
 	UpdateUnixMs int64 `protobuf:"varint,22,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
+	// When its sink's URI or its copy last changed, if not at update_unix_ms. An import keeps any later ones. Format 7 adds it.
+	TermsUnixMs int64 `protobuf:"varint,200,opt,name=terms_unix_ms,json=termsUnixMs,proto3" json:"terms_unix_ms,omitempty"`
+	// Whether its sink has no audit and no late clears unless its URI asks. Format 7 adds it, and formats 1 to 5 imply it.
+	FormerDefaults bool `protobuf:"varint,201,opt,name=former_defaults,json=formerDefaults,proto3" json:"former_defaults,omitempty"`
 	// Set if epoch is only that of an import, a claim or a restore of etcd: the epoch at which it was given this state.
 	RestoredEpoch uint64 `protobuf:"varint,23,opt,name=restored_epoch,json=restoredEpoch,proto3" json:"restored_epoch,omitempty"`
 	// While the name's claim has this stamp, the export is current, and an import sends no rows again. Format 4 adds it.
@@ -4327,6 +4340,20 @@ func (x *ExportedSubscription) GetUpdateUnixMs() int64 {
 		return x.UpdateUnixMs
 	}
 	return 0
+}
+
+func (x *ExportedSubscription) GetTermsUnixMs() int64 {
+	if x != nil {
+		return x.TermsUnixMs
+	}
+	return 0
+}
+
+func (x *ExportedSubscription) GetFormerDefaults() bool {
+	if x != nil {
+		return x.FormerDefaults
+	}
+	return false
 }
 
 func (x *ExportedSubscription) GetRestoredEpoch() uint64 {
@@ -8594,8 +8621,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x05claim\x18\x02 \x01(\bR\x05claim\x12\"\n" +
 	"\rsql_keys_only\x18\n" +
 	" \x01(\bR\vsqlKeysOnly\x12\x18\n" +
-	"\apreview\x18\v \x01(\bR\apreview\"\x1a\n" +
-	"\x18ListSubscriptionsRequest\"\\\n" +
+	"\apreview\x18\v \x01(\bR\apreview\"?\n" +
+	"\x18ListSubscriptionsRequest\x12#\n" +
+	"\rawait_pullers\x18\x01 \x01(\bR\fawaitPullers\"\\\n" +
 	"\x19ListSubscriptionsResponse\x12?\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x19.fairfeed.v1.SubscriptionR\rsubscriptions\"\x8f\x01\n" +
 	"\x1bDescribeSubscriptionRequest\x12\x12\n" +
@@ -8691,7 +8719,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xff\r\n" +
+	"\x11_old_cluster_gone\"\xce\x0e\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -8728,7 +8756,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x11changes_only_keys\x18G \x03(\v2\x15.fairfeed.v1.KeyRangeR\x0fchangesOnlyKeys\x12C\n" +
 	"\x1ccreated_scan_rows_per_second\x18\x15 \x01(\x04H\x00R\x18createdScanRowsPerSecond\x88\x01\x01\x12V\n" +
 	"\x10created_priority\x18\x18 \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityH\x01R\x0fcreatedPriority\x88\x01\x01\x12$\n" +
-	"\x0eupdate_unix_ms\x18\x16 \x01(\x03R\fupdateUnixMs\x12%\n" +
+	"\x0eupdate_unix_ms\x18\x16 \x01(\x03R\fupdateUnixMs\x12#\n" +
+	"\rterms_unix_ms\x18\xc8\x01 \x01(\x03R\vtermsUnixMs\x12(\n" +
+	"\x0fformer_defaults\x18\xc9\x01 \x01(\bR\x0eformerDefaults\x12%\n" +
 	"\x0erestored_epoch\x18\x17 \x01(\x04R\rrestoredEpoch\x12\x14\n" +
 	"\x05stamp\x18d \x01(\x04R\x05stamp\x12\x1d\n" +
 	"\n" +

@@ -21,5 +21,11 @@ func String() string {
 // Raise it with any change to legs that the other side could misread. Package protocol enforces it.
 const Protocol = 9
 
+// LastRelease is the earliest whose processes may run beside this one's, in a rolling upgrade. LastProtocol is its Protocol.
+const (
+	LastRelease  = "5f0f7990"
+	LastProtocol = 8
+)
+
 // ExportFormat is the version of exports. Raise it with any field that they gain, since a program drops what it does not know as it saves one.
 const ExportFormat = 7

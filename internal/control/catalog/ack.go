@@ -88,6 +88,7 @@ func (c *Catalog) storeProgress(ctx context.Context, sub *Subscription, part int
 	if err := c.Owner.Restamp(ctx, head, sub, next.TS); err != nil {
 		return err
 	}
+	sub.NoteUnasked(head)
 	if sub, err = c.swapHead(ctx, sub, head, write.when, backend.PutOp(write.key, write.update.progress)); err != nil {
 		return err
 	}

@@ -72,6 +72,8 @@ type Config struct {
 	Etcd *clientv3.Client
 	// EtcdTLS is Etcd's own, or nil for plain text.
 	EtcdTLS *tls.Config
+	// Stranger, if set, returns an address of Etcd at which another cluster's etcd answers, or "".
+	Stranger func() string
 	// CompactEtcd is set for an etcd other than PD's, which nobody else may be compacting.
 	CompactEtcd bool
 	Store       Store

@@ -27,8 +27,8 @@ import (
 const addedID, changedID, skippedID = 1, 2, 3
 
 type fakeDefinitions struct {
-	err     error
-	renamed keys.Set
+	err, stop error
+	renamed   keys.Set
 }
 
 func (*fakeDefinitions) TableKeys(_ context.Context, set keys.Set) keys.Set {
@@ -45,6 +45,10 @@ func (d *fakeDefinitions) Picked(context.Context, []string, uint64, uint64) (key
 
 func (d *fakeDefinitions) Skipped(context.Context, *Subscription, uint64, uint64) (keys.Set, error) {
 	return keys.Set{row.Range(skippedID)}, d.err
+}
+
+func (d *fakeDefinitions) CheckSkipped(context.Context, *Subscription, uint32, uint64) error {
+	return d.stop
 }
 
 func (d *fakeDefinitions) Renamed(context.Context, *Subscription, uint64, uint64, uint64, bool) (keys.Set, error) {

@@ -71,6 +71,9 @@ func (c *Catalog) decodeHead(ctx context.Context, name string, kv *mvccpb.KeyVal
 	if len(head.Sessions) != len(shape.Parts) {
 		return nil, backend.Damaged(string(kv.Key))
 	}
+	if head.AcceptTs < c.Owner.Meta().GetFormerDefaultsUntilTs() && head.Spec.Sink != "" {
+		head.FormerDefaults = true
+	}
 	subscription.ForgetGuess(head, shape, max(ownership.FirstID(c.Owner.Meta()), head.ImportTs))
 	return subscription.New(name, head, shape, kv.ModRevision), nil
 }

@@ -85,6 +85,7 @@ func TestStoredFormat(t *testing.T) {
 		t.Error("the export has forgotten the seek forward")
 	}
 	want.Subscriptions[0].UpdateUnixMs = 0   // nor did it record the time of the pause
+	want.Subscriptions[0].TermsUnixMs = 0    // or of anything else
 	want.Subscriptions[0].SkippedRows = true // or whether rows were skipped
 	want.Subscriptions[1].UnseenRows = 0     // or that a seek had skipped only changes
 	want.Subscriptions[1].SnapshotTs = 0     // or when its snapshot had begun

@@ -37,6 +37,8 @@ type etcdHealth struct {
 // EtcdError says why this puller can store no position, or returns "".
 func (c *Catalog) EtcdError() string {
 	switch {
+	case c.health.silent.Load() && c.config.Stranger != nil && c.config.Stranger() != "":
+		return "another etcd answers at " + c.config.Stranger() + "; if it has replaced this cluster's, restart the pullers and import an export"
 	case c.health.silent.Load():
 		return "etcd does not answer"
 	case c.health.emptied.Load():

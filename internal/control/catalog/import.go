@@ -35,7 +35,7 @@ type restoring struct {
 // Bad input or lost history changes nothing; after an outage, import again.
 func (c *Catalog) Import(ctx context.Context, export *fairfeedv1.Export, count CountShards) ([]*Subscription, error) {
 	parsed, err := exports.Parse(export, c.pd.Store.ClusterID())
-	if err == nil && slices.ContainsFunc(parsed, func(in *exports.Import) bool { return in.Exported.Rules().NeedsFormat() }) {
+	if err == nil && slices.ContainsFunc(parsed, (*exports.Import).NeedsFormat) {
 		err = c.Owner.RequireFormat(ctx)
 	}
 	if err != nil {
@@ -97,6 +97,13 @@ func (c *Catalog) review(ctx context.Context, all []*restoring, force bool) erro
 	safepoint, err := c.pd.Safepoint(ctx)
 	if err != nil {
 		return err
+	}
+	terms, err := c.Owner.KnownTerms(ctx, convert.Each(all, func(r *restoring) string { return r.Exported.Name }))
+	if err != nil {
+		return err
+	}
+	for i, known := range terms { // They may name another receiver.
+		all[i].KeepTerms(known)
 	}
 	answers, err := c.Owner.AskForImports(ctx, convert.Each(all, func(r *restoring) Standing { return r.Exported }), force)
 	for i, answer := range answers {

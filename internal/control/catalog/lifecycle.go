@@ -195,10 +195,14 @@ func (c *Catalog) Update(ctx context.Context, request *fairfeedv1.UpdateSubscrip
 			return subscription.ErrSinksCopy
 		}
 		head.Paused, head.ScanRowsPerSecond = *cmp.Or(request.Paused, &head.Paused), *cmp.Or(request.ScanRowsPerSecond, &head.ScanRowsPerSecond)
-		head.Priority, head.Spec.Copy = *cmp.Or(request.Priority, &head.Priority), cmp.Or(request.Copy, head.Spec.Copy)
+		head.Priority = *cmp.Or(request.Priority, &head.Priority)
 		subscription.NoteUpdate(head, subscription.SettingsIn(request)...) // One that changes nothing must still void those that it has overtaken.
+		subscription.SetTerms(head, head.Spec.Sink, cmp.Or(request.Copy, head.Spec.Copy))
 		return subscription.CheckCopy(request.Copy)
 	})
+	if err == nil && request.Copy != subscription.CopyUnsaid {
+		_ = c.Owner.Settle(ctx, sub.Name) // Or else whoever is to serve it tells the ledger.
+	}
 	if err == nil && resumedTS != 0 && !IsDryRun(ctx) {
 		for part := range sub.Parts {
 			c.NoteReturn(sub, uint32(part), resumedTS)

@@ -65,6 +65,10 @@ func (r released) wantSameExport(t *testing.T, got *fairfeedv1.Export, imported 
 	got.FormatVersion, got.Holds, got.CatalogId = r.export.FormatVersion, r.export.Holds, r.export.CatalogId
 	for i, sub := range got.Subscriptions {
 		sub.Stamp, sub.Takeovers = r.export.Subscriptions[i].Stamp, nil // which format 4 adds
+		if sub.FormerDefaults != (sub.Spec.Sink != "") {
+			t.Errorf("that %s keeps its sink's defaults is %t", sub.Spec.Name, sub.FormerDefaults)
+		}
+		sub.FormerDefaults = false // which format 7 adds
 	}
 	if r.export.FormatVersion < 3 { // which adds these
 		got.ScanCap = nil

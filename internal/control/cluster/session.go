@@ -155,11 +155,11 @@ func membersOf(stored membership.Stored) (members []Info) {
 	return members
 }
 
-// OlderMembers returns the addresses of the registered pullers that speak an earlier protocol.
-func OlderMembers(ctx context.Context, etcd *clientv3.Client) (addresses []string, _ error) {
+// MembersBefore returns the addresses of the registered pullers that speak an earlier protocol than one.
+func MembersBefore(ctx context.Context, etcd *clientv3.Client, protocol int) (addresses []string, _ error) {
 	stored, err := membership.List{Etcd: etcd, Prefix: memberPrefix, Timeout: 5 * time.Second}.Read(ctx)
 	for _, member := range membersOf(stored) {
-		if member.Protocol < version.Protocol {
+		if member.Protocol < protocol {
 			addresses = append(addresses, member.Address)
 		}
 	}

@@ -106,17 +106,33 @@ func (s *Service) MigrateLineages(ctx context.Context) {
 
 // CheckUpTo checks the DDLs before a stream's position that no stream of these rules is known to have passed.
 func (s *Service) CheckUpTo(ctx context.Context, sub *catalog.Subscription, rules *view.Rules, reader *pullerv1.Reader, ts uint64) error {
+	if !rules.Narrows() { // A seek has checked what it skips, and a stream the rest.
+		return nil
+	}
+	return s.checkUpTo(ctx, sub, rules, filter.EveryTable, reader, ts)
+}
+
+// CheckSkipped implements catalog.Definitions.
+func (s *Service) CheckSkipped(ctx context.Context, sub *catalog.Subscription, part uint32, ts uint64) error {
+	rules, err := sub.Rules().View()
+	if err != nil || rules.Narrows() { // CheckUpTo follows.
+		return err
+	}
+	return s.checkUpTo(ctx, sub, rules, sub.Tables, &pullerv1.Reader{Part: part, Session: sub.Parts[part].Session}, ts)
+}
+
+func (s *Service) checkUpTo(ctx context.Context, sub *catalog.Subscription, rules *view.Rules, followed []string, reader *pullerv1.Reader, ts uint64) error {
 	acked, part := s.config.Catalog.Progress(sub), int(reader.Part)
-	if !rules.Narrows() || part >= len(acked) {
+	if part >= len(acked) {
 		return nil
 	}
 	from := sub.CheckedTS(rules, acked[part:part+1])
 	if from >= ts {
 		return nil
 	}
-	trail, err := s.Trail(ctx, filter.EveryTable, from, ts, rules)
+	trail, err := s.Trail(ctx, followed, from, ts, rules)
 	if status.Code(err) == codes.OutOfRange {
-		trail, err = s.Trail(ctx, filter.EveryTable, ts, ts, rules)
+		trail, err = s.Trail(ctx, followed, ts, ts, rules)
 	}
 	if err != nil {
 		return err

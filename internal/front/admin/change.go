@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -82,6 +84,18 @@ func (s *Service) awaitHeard(ctx context.Context, sub *catalog.Subscription) err
 			"%s, and a puller that is gone is waited for during one minute", status.Convert(err).Message())
 	}
 	return nil
+}
+
+// awaitAllHeard is awaitHeard for every subscription that has been changed. A puller hears of them in order.
+func (s *Service) awaitAllHeard(ctx context.Context) error {
+	if err := s.cfg.Catalog.Confirm(ctx); err != nil {
+		return err
+	}
+	changed := slices.DeleteFunc(s.cfg.Catalog.All(), func(sub *catalog.Subscription) bool { return len(sub.Head.CreatedDigest) == 0 })
+	if len(changed) == 0 {
+		return nil
+	}
+	return s.awaitHeard(ctx, slices.MaxFunc(changed, func(a, b *catalog.Subscription) int { return cmp.Compare(a.Revision(), b.Revision()) }))
 }
 
 // checkChange puts new tables and parts to the tests of a create.

@@ -53,7 +53,12 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 }
 
 // ListSubscriptions answers from the cache, by name.
-func (s *Service) ListSubscriptions(ctx context.Context, _ *fairfeedv1.ListSubscriptionsRequest) (*fairfeedv1.ListSubscriptionsResponse, error) {
+func (s *Service) ListSubscriptions(ctx context.Context, req *fairfeedv1.ListSubscriptionsRequest) (*fairfeedv1.ListSubscriptionsResponse, error) {
+	if req.GetAwaitPullers() {
+		if err := s.awaitAllHeard(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return s.list(ctx, subscription.SortByName(s.cfg.Catalog.All())), nil
 }
 

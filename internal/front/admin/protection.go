@@ -91,8 +91,7 @@ func (in *inspection) unsettled() string {
 		return "keys to be handed over between pullers"
 	}
 	for _, m := range in.members {
-		// A puller of an earlier release names no layout, and a rolling upgrade must not wait for it.
-		if seen := m.report.GetLayoutVersion(); m.report.GetStandbyPending() || seen != 0 && seen < in.view.Layout.Version {
+		if m.report.GetStandbyPending() || m.report.GetLayoutVersion() < in.view.Layout.Version {
 			return fmt.Sprintf("puller %s to register its second copies", m.Address)
 		}
 	}

@@ -34,18 +34,11 @@ var paramEscaper = strings.NewReplacer("%", "%25", "&", "%26", "#", "%23", "+", 
 
 // AddTo returns a URI with r after any rules that it has.
 func (r Rules) AddTo(uri string) string {
-	add := func(name, value string) {
-		separator := "?"
-		if strings.Contains(uri, "?") {
-			separator = "&"
-		}
-		uri += separator + name + "=" + paramEscaper.Replace(value)
-	}
 	for _, route := range r.Routes {
-		add("route", route)
+		uri = withParam(uri, "route", route)
 	}
 	if len(r.Skip) > 0 {
-		add("skip", strings.Join(r.Skip, ","))
+		uri = withParam(uri, "skip", strings.Join(r.Skip, ","))
 	}
 	return uri
 }

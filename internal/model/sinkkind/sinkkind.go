@@ -62,3 +62,19 @@ func Param(uri, name string) string {
 	params, _ := url.ParseQuery(query)
 	return params.Get(name)
 }
+
+// WithDefault gives a URI a parameter, unless it has that.
+func WithDefault(uri, name, value string) string {
+	if Param(uri, name) != "" {
+		return uri
+	}
+	return withParam(uri, name, value)
+}
+
+func withParam(uri, name, value string) string {
+	separator := "?"
+	if strings.Contains(uri, "?") {
+		separator = "&"
+	}
+	return uri + separator + name + "=" + paramEscaper.Replace(value)
+}

@@ -45,6 +45,8 @@ type Traits struct {
 	// Versions says that readers keep each key's highest version, so that a clear may follow the rows that replace those it voids.
 	// Even a Committer is then written changes as they arrive.
 	Versions bool
+	// ClearsFirst keeps each clear before those rows all the same, for readers who apply it to rows of any version.
+	ClearsFirst bool
 	// OrderedWatermarks says that Flush tells its watermark to readers who may apply rows in the order of arrival, with no versions.
 	OrderedWatermarks bool
 	// PreviousValues says that it has room for those of keys.

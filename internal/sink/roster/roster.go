@@ -39,12 +39,19 @@ type Runner struct {
 	Parts    []Part `json:"parts,omitempty"`
 	// Process tells apart the processes that advertise one address.
 	Process string `json:"process,omitempty"`
-	// Protocol is its version.Protocol, or 0 up to release 5f0f7990.
+	// Protocol is its version.Protocol. Release 5f0f7990 sets only Judges, and goes by Fitness only if every runner has that.
 	Protocol int `json:"protocol,omitempty"`
-	// Judges says that it publishes Fitness, and goes by that of the others.
 	Judges bool `json:"judges,omitempty"`
 	// Fitness is sorted by subscription, and leaves out the sinks of which there is nothing to say.
 	Fitness []Fitness `json:"fitness,omitempty"`
+}
+
+// Speaks returns the runner's protocol, or 0 for a release before 5f0f7990.
+func (r Runner) Speaks() int {
+	if r.Protocol == 0 && r.Judges {
+		return 8
+	}
+	return r.Protocol
 }
 
 // SinkID names one setting of a sink.

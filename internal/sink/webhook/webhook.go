@@ -23,6 +23,7 @@ type webhook struct {
 	concurrency, batchRows, batchBytes int
 	timeout, flushInterval             time.Duration
 	watermarks, transactions           bool
+	lateClears                         bool
 }
 
 // Parse reads an http or https URI, whose scheme may begin with "webhook-".
@@ -44,6 +45,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		timeout:       params.Duration("timeout", 15*time.Second, 5*time.Minute),
 		flushInterval: params.Duration("flush-interval", time.Second, time.Hour),
 		watermarks:    params.Bool("watermarks", false),
+		lateClears:    params.Bool("late-clears", true),
 		// This lets a receiver apply whole transactions. It is off because it leaves one request
 		// in flight, and has each change wait for its watermark. See journal/tables-to-sinks.md.
 		transactions: params.Bool("transactions", false),
@@ -67,7 +69,7 @@ func (w *webhook) Traits() destination.Traits {
 	return destination.Traits{
 		FlushInterval: w.flushInterval, Keys: true, PreviousValues: true, KeysOnly: !w.encoding.Debezium, PrimaryKeysOnly: true, Versions: true,
 		Tables: w.encoding == encoding.Options{}, SharedTables: true, Transactions: w.transactions, KeyTransactions: w.transactions,
-		Archives: true,
+		Archives: true, ClearsFirst: !w.lateClears,
 	}
 }
 

@@ -40,8 +40,10 @@ type Meta struct {
 	HasPredecessor bool `protobuf:"varint,7,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
 	// The holds that the catalog had before its last restore.
 	HoldsBeforeRestore []uint64 `protobuf:"varint,11,rep,packed,name=holds_before_restore,json=holdsBeforeRestore,proto3" json:"holds_before_restore,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// When it was raised from format 3 or earlier. The sinks that were accepted before then have Head.former_defaults.
+	FormerDefaultsUntilTs uint64 `protobuf:"varint,16,opt,name=former_defaults_until_ts,json=formerDefaultsUntilTs,proto3" json:"former_defaults_until_ts,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -123,6 +125,13 @@ func (x *Meta) GetHoldsBeforeRestore() []uint64 {
 	return nil
 }
 
+func (x *Meta) GetFormerDefaultsUntilTs() uint64 {
+	if x != nil {
+		return x.FormerDefaultsUntilTs
+	}
+	return 0
+}
+
 // A record of the ledger, in PD's etcd. Most fields are for a name's claim.
 type Claim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -178,7 +187,11 @@ type Claim struct {
 	// For a catalog, and for the record of the last roll call, the term of the leader of PD's etcd.
 	Term uint64 `protobuf:"varint,17,opt,name=term,proto3" json:"term,omitempty"`
 	// Every recent seek and change of parts. One that went behind no acknowledged position may still have gone behind a stored one.
-	Restarts      []*Replay `protobuf:"bytes,18,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	Restarts []*Replay `protobuf:"bytes,18,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// The last stamp that a command made, if only stamps that nobody asked for have followed it.
+	AskedStamp uint64 `protobuf:"varint,49,opt,name=asked_stamp,json=askedStamp,proto3" json:"asked_stamp,omitempty"`
+	// The latest of each of the name's last few copies, the latest copy first.
+	Terms         []*Terms `protobuf:"bytes,50,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +436,91 @@ func (x *Claim) GetRestarts() []*Replay {
 	return nil
 }
 
+func (x *Claim) GetAskedStamp() uint64 {
+	if x != nil {
+		return x.AskedStamp
+	}
+	return 0
+}
+
+func (x *Claim) GetTerms() []*Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// The settings that say how a copy is written. No restore or import takes them back.
+type Terms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the copy: the subscription's id, or the epoch at which its sink moved there.
+	SinceTs uint64 `protobuf:"varint,1,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	// When they were last changed.
+	UnixMs        int64                    `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Sink          string                   `protobuf:"bytes,3,opt,name=sink,proto3" json:"sink,omitempty"`
+	Copy          v1.SubscriptionSpec_Copy `protobuf:"varint,4,opt,name=copy,proto3,enum=fairfeed.v1.SubscriptionSpec_Copy" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Terms) GetSinceTs() uint64 {
+	if x != nil {
+		return x.SinceTs
+	}
+	return 0
+}
+
+func (x *Terms) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Terms) GetSink() string {
+	if x != nil {
+		return x.Sink
+	}
+	return ""
+}
+
+func (x *Terms) GetCopy() v1.SubscriptionSpec_Copy {
+	if x != nil {
+		return x.Copy
+	}
+	return v1.SubscriptionSpec_Copy(0)
+}
+
 // What a stamp undid in its copy, which an earlier record that takes only changes must make good.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -436,7 +534,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +546,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +559,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Replay) GetStamp() uint64 {
@@ -504,7 +602,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +614,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +627,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Testimony) GetChecksum() uint32 {
@@ -595,7 +693,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +705,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +718,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sighting) GetClusterId() uint64 {
@@ -662,7 +760,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +772,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +785,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ceilings) GetCatalogId() uint64 {
@@ -716,7 +814,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +826,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +839,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ceiling) GetChain() uint64 {
@@ -771,7 +869,7 @@ type Served struct {
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +881,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +894,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Served) GetClusterId() uint64 {
@@ -829,7 +927,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +939,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +952,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -931,6 +1029,10 @@ type Head struct {
 	UpdateUnixMs int64 `protobuf:"varint,29,opt,name=update_unix_ms,json=updateUnixMs,proto3" json:"update_unix_ms,omitempty"`
 	// The same for each of its pause, scan rate, priority, copy and sink, and then update_unix_ms itself. They are void if that has moved.
 	SettingUnixMs []int64 `protobuf:"varint,132,rep,packed,name=setting_unix_ms,json=settingUnixMs,proto3" json:"setting_unix_ms,omitempty"`
+	// When its Terms last changed, or 0 if the settings' own times must do.
+	TermsUnixMs int64 `protobuf:"varint,200,opt,name=terms_unix_ms,json=termsUnixMs,proto3" json:"terms_unix_ms,omitempty"`
+	// Whether its sink is from before release 5f0f7990, and so has no audit and no late clears unless its URI asks.
+	FormerDefaults bool `protobuf:"varint,201,opt,name=former_defaults,json=formerDefaults,proto3" json:"former_defaults,omitempty"`
 	// The name's claim must have this stamp before it is served. If it is below accept_ts, an earlier release wrote that, which stands for it.
 	Stamp uint64 `protobuf:"varint,100,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The stamp that the claim had, and the ledger's last rollback, when this one was chosen.
@@ -950,6 +1052,9 @@ type Head struct {
 	ReplayedFromTs uint64 `protobuf:"varint,109,opt,name=replayed_from_ts,json=replayedFromTs,proto3" json:"replayed_from_ts,omitempty"`
 	// Like replay_from_ts, for a Claim's restarts.
 	RestartFromTs uint64 `protobuf:"varint,110,opt,name=restart_from_ts,json=restartFromTs,proto3" json:"restart_from_ts,omitempty"`
+	// If unasked_stamp is its stamp, no command has made that, and asked_stamp is as in a Claim.
+	AskedStamp   uint64 `protobuf:"varint,111,opt,name=asked_stamp,json=askedStamp,proto3" json:"asked_stamp,omitempty"`
+	UnaskedStamp uint64 `protobuf:"varint,112,opt,name=unasked_stamp,json=unaskedStamp,proto3" json:"unasked_stamp,omitempty"`
 	// Unset until a writer has opened the destination. It stays when the sink is removed.
 	SinkIdentity *v1.SinkIdentity `protobuf:"bytes,40,opt,name=sink_identity,json=sinkIdentity,proto3" json:"sink_identity,omitempty"`
 	PassedKeys   []*v1.PassedKey  `protobuf:"bytes,41,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
@@ -982,7 +1087,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1099,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1112,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetId() uint64 {
@@ -1262,6 +1367,20 @@ func (x *Head) GetSettingUnixMs() []int64 {
 	return nil
 }
 
+func (x *Head) GetTermsUnixMs() int64 {
+	if x != nil {
+		return x.TermsUnixMs
+	}
+	return 0
+}
+
+func (x *Head) GetFormerDefaults() bool {
+	if x != nil {
+		return x.FormerDefaults
+	}
+	return false
+}
+
 func (x *Head) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
@@ -1335,6 +1454,20 @@ func (x *Head) GetReplayedFromTs() uint64 {
 func (x *Head) GetRestartFromTs() uint64 {
 	if x != nil {
 		return x.RestartFromTs
+	}
+	return 0
+}
+
+func (x *Head) GetAskedStamp() uint64 {
+	if x != nil {
+		return x.AskedStamp
+	}
+	return 0
+}
+
+func (x *Head) GetUnaskedStamp() uint64 {
+	if x != nil {
+		return x.UnaskedStamp
 	}
 	return 0
 }
@@ -1456,7 +1589,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1601,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1614,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Departure) GetTs() uint64 {
@@ -1512,7 +1645,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1657,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1670,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stop) GetAcceptTs() uint64 {
@@ -1591,7 +1724,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1736,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1749,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -1694,7 +1827,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1839,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1852,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -1776,7 +1909,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1921,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1934,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -1894,7 +2027,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2039,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2052,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -1984,7 +2117,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2129,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2142,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -2064,7 +2197,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2209,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[20]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2222,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -2109,7 +2242,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2254,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2267,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -2163,7 +2296,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[23]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2308,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[23]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2321,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -2216,7 +2349,7 @@ var File_fairfeed_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1efairfeed/puller/v1/lease.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\x9e\x02\n" +
+	"!fairfeed/catalog/v1/catalog.proto\x12\x13fairfeed.catalog.v1\x1a\x1efairfeed/puller/v1/lease.proto\x1a\x1afairfeed/v1/fairfeed.proto\"\xd7\x02\n" +
 	"\x04Meta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2228,7 +2361,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
-	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestoreJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\x81\b\n" +
+	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestore\x127\n" +
+	"\x18former_defaults_until_ts\x18\x10 \x01(\x04R\x15formerDefaultsUntilTsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xd4\b\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -2267,7 +2401,15 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rknows_nothing\x18\x1f \x01(\bR\fknowsNothing\x12\x14\n" +
 	"\x05blank\x18  \x01(\bR\x05blank\x12\x12\n" +
 	"\x04term\x18\x11 \x01(\x04R\x04term\x127\n" +
-	"\brestarts\x18\x12 \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\brestarts\"h\n" +
+	"\brestarts\x18\x12 \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\brestarts\x12\x1f\n" +
+	"\vasked_stamp\x181 \x01(\x04R\n" +
+	"askedStamp\x120\n" +
+	"\x05terms\x182 \x03(\v2\x1a.fairfeed.catalog.v1.TermsR\x05terms\"\x87\x01\n" +
+	"\x05Terms\x12\x19\n" +
+	"\bsince_ts\x18\x01 \x01(\x04R\asinceTs\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x12\n" +
+	"\x04sink\x18\x03 \x01(\tR\x04sink\x126\n" +
+	"\x04copy\x18\x04 \x01(\x0e2\".fairfeed.v1.SubscriptionSpec.CopyR\x04copy\"h\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x17\n" +
 	"\afrom_ts\x18\x02 \x01(\x04R\x06fromTs\x12/\n" +
@@ -2308,7 +2450,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xeb\x13\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x80\x15\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2351,7 +2493,9 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05ended\x18S \x03(\v2!.fairfeed.puller.v1.EndedSessionsR\x05ended\x12J\n" +
 	"\x0funused_sessions\x18T \x01(\v2!.fairfeed.puller.v1.EndedSessionsR\x0eunusedSessions\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12'\n" +
-	"\x0fsetting_unix_ms\x18\x84\x01 \x03(\x03R\rsettingUnixMs\x12\x14\n" +
+	"\x0fsetting_unix_ms\x18\x84\x01 \x03(\x03R\rsettingUnixMs\x12#\n" +
+	"\rterms_unix_ms\x18\xc8\x01 \x01(\x03R\vtermsUnixMs\x12(\n" +
+	"\x0fformer_defaults\x18\xc9\x01 \x01(\bR\x0eformerDefaults\x12\x14\n" +
 	"\x05stamp\x18d \x01(\x04R\x05stamp\x12\x1f\n" +
 	"\vprior_stamp\x18e \x01(\x04R\n" +
 	"priorStamp\x12\x1f\n" +
@@ -2365,7 +2509,10 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0eknows_last_ack\x18k \x01(\bR\fknowsLastAck\x12%\n" +
 	"\x0ereplayed_stamp\x18l \x01(\x04R\rreplayedStamp\x12(\n" +
 	"\x10replayed_from_ts\x18m \x01(\x04R\x0ereplayedFromTs\x12&\n" +
-	"\x0frestart_from_ts\x18n \x01(\x04R\rrestartFromTs\x12>\n" +
+	"\x0frestart_from_ts\x18n \x01(\x04R\rrestartFromTs\x12\x1f\n" +
+	"\vasked_stamp\x18o \x01(\x04R\n" +
+	"askedStamp\x12#\n" +
+	"\runasked_stamp\x18p \x01(\x04R\funaskedStamp\x12>\n" +
 	"\rsink_identity\x18( \x01(\v2\x19.fairfeed.v1.SinkIdentityR\fsinkIdentity\x127\n" +
 	"\vpassed_keys\x18) \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x12\x1d\n" +
@@ -2468,90 +2615,94 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                      // 0: fairfeed.catalog.v1.Meta
 	(*Claim)(nil),                     // 1: fairfeed.catalog.v1.Claim
-	(*Replay)(nil),                    // 2: fairfeed.catalog.v1.Replay
-	(*Testimony)(nil),                 // 3: fairfeed.catalog.v1.Testimony
-	(*Sighting)(nil),                  // 4: fairfeed.catalog.v1.Sighting
-	(*Ceilings)(nil),                  // 5: fairfeed.catalog.v1.Ceilings
-	(*Ceiling)(nil),                   // 6: fairfeed.catalog.v1.Ceiling
-	(*Served)(nil),                    // 7: fairfeed.catalog.v1.Served
-	(*Settings)(nil),                  // 8: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                      // 9: fairfeed.catalog.v1.Head
-	(*Departure)(nil),                 // 10: fairfeed.catalog.v1.Departure
-	(*Stop)(nil),                      // 11: fairfeed.catalog.v1.Stop
-	(*Shape)(nil),                     // 12: fairfeed.catalog.v1.Shape
-	(*Census)(nil),                    // 13: fairfeed.catalog.v1.Census
-	(*Progress)(nil),                  // 14: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),                 // 15: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                      // 16: fairfeed.catalog.v1.Hold
-	nil,                               // 17: fairfeed.catalog.v1.Sighting.ClaimsEntry
-	nil,                               // 18: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                               // 19: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),           // 20: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),               // 21: fairfeed.catalog.v1.Census.Mark
-	nil,                               // 22: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),            // 23: fairfeed.catalog.v1.Census.Section
-	(*v1.KeyRange)(nil),               // 24: fairfeed.v1.KeyRange
-	(*v11.EndedSessions)(nil),         // 25: fairfeed.puller.v1.EndedSessions
-	(*v1.SubscriptionSpec)(nil),       // 26: fairfeed.v1.SubscriptionSpec
-	(v1.SubscriptionSpec_Priority)(0), // 27: fairfeed.v1.SubscriptionSpec.Priority
-	(*v1.SinkIdentity)(nil),           // 28: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),              // 29: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),           // 30: fairfeed.v1.SinkReceipts
-	(v1.UnseenRows)(0),                // 31: fairfeed.v1.UnseenRows
-	(*v1.Edit)(nil),                   // 32: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),            // 33: fairfeed.v1.SinkReceipt
+	(*Terms)(nil),                     // 2: fairfeed.catalog.v1.Terms
+	(*Replay)(nil),                    // 3: fairfeed.catalog.v1.Replay
+	(*Testimony)(nil),                 // 4: fairfeed.catalog.v1.Testimony
+	(*Sighting)(nil),                  // 5: fairfeed.catalog.v1.Sighting
+	(*Ceilings)(nil),                  // 6: fairfeed.catalog.v1.Ceilings
+	(*Ceiling)(nil),                   // 7: fairfeed.catalog.v1.Ceiling
+	(*Served)(nil),                    // 8: fairfeed.catalog.v1.Served
+	(*Settings)(nil),                  // 9: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                      // 10: fairfeed.catalog.v1.Head
+	(*Departure)(nil),                 // 11: fairfeed.catalog.v1.Departure
+	(*Stop)(nil),                      // 12: fairfeed.catalog.v1.Stop
+	(*Shape)(nil),                     // 13: fairfeed.catalog.v1.Shape
+	(*Census)(nil),                    // 14: fairfeed.catalog.v1.Census
+	(*Progress)(nil),                  // 15: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),                 // 16: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                      // 17: fairfeed.catalog.v1.Hold
+	nil,                               // 18: fairfeed.catalog.v1.Sighting.ClaimsEntry
+	nil,                               // 19: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                               // 20: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),           // 21: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),               // 22: fairfeed.catalog.v1.Census.Mark
+	nil,                               // 23: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),            // 24: fairfeed.catalog.v1.Census.Section
+	(*v1.KeyRange)(nil),               // 25: fairfeed.v1.KeyRange
+	(*v11.EndedSessions)(nil),         // 26: fairfeed.puller.v1.EndedSessions
+	(v1.SubscriptionSpec_Copy)(0),     // 27: fairfeed.v1.SubscriptionSpec.Copy
+	(*v1.SubscriptionSpec)(nil),       // 28: fairfeed.v1.SubscriptionSpec
+	(v1.SubscriptionSpec_Priority)(0), // 29: fairfeed.v1.SubscriptionSpec.Priority
+	(*v1.SinkIdentity)(nil),           // 30: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),              // 31: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),           // 32: fairfeed.v1.SinkReceipts
+	(v1.UnseenRows)(0),                // 33: fairfeed.v1.UnseenRows
+	(*v1.Edit)(nil),                   // 34: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),            // 35: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	24, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
-	24, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
-	2,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
-	25, // 3: fairfeed.catalog.v1.Claim.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	2,  // 4: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
-	24, // 5: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
-	4,  // 6: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
-	0,  // 7: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
-	7,  // 8: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
-	5,  // 9: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
-	17, // 10: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
-	6,  // 11: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	18, // 12: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	26, // 13: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	27, // 14: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	19, // 15: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	25, // 16: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	25, // 17: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	28, // 18: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	29, // 19: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	30, // 20: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	28, // 21: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	11, // 22: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
-	10, // 23: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
-	31, // 24: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	24, // 25: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	13, // 26: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	20, // 27: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	32, // 28: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	24, // 29: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	24, // 30: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	22, // 31: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	21, // 32: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	23, // 33: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	24, // 34: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	33, // 35: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	24, // 36: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	24, // 37: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	25, // 38: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 39: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	24, // 40: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	25, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
+	25, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
+	3,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
+	26, // 3: fairfeed.catalog.v1.Claim.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	3,  // 4: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
+	2,  // 5: fairfeed.catalog.v1.Claim.terms:type_name -> fairfeed.catalog.v1.Terms
+	27, // 6: fairfeed.catalog.v1.Terms.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	25, // 7: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
+	5,  // 8: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
+	0,  // 9: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
+	8,  // 10: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
+	6,  // 11: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
+	18, // 12: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
+	7,  // 13: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
+	19, // 14: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	28, // 15: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	29, // 16: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	20, // 17: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	26, // 18: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	26, // 19: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	30, // 20: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	31, // 21: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	32, // 22: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	30, // 23: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	12, // 24: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
+	11, // 25: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
+	33, // 26: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	25, // 27: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	14, // 28: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	21, // 29: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	34, // 30: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	25, // 31: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	25, // 32: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	23, // 33: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	22, // 34: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	24, // 35: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	25, // 36: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	35, // 37: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	25, // 38: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	25, // 39: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	26, // 40: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 41: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	25, // 42: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -2559,14 +2710,14 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 	if File_fairfeed_catalog_v1_catalog_proto != nil {
 		return
 	}
-	file_fairfeed_catalog_v1_catalog_proto_msgTypes[9].OneofWrappers = []any{}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

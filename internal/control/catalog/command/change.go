@@ -138,7 +138,8 @@ func (change Change) Plan(ctx context.Context, before subscription.Standing, env
 	if shape.Editions = kept.With(edit); edit.Divided {
 		notePassedRescans(before, shape.Editions.Edits)
 	}
-	d := &Draft{Name: change.Name, Shape: shape, NeedsFormat: change.Tables != nil || change.OfRules() && change.RulesFor(before.Subscription).NeedsFormat()}
+	d := &Draft{Name: change.Name, Shape: shape, NeedsFormat: change.OfRules() && change.RulesFor(before.Subscription).NeedsFormat()}
+	d.IsUnasked = change.ForSink
 	d.Fits = func(e subscription.Standing) error {
 		if !e.IsAsAsked(before.Subscription) || e.Failure != "" {
 			return fail.Aborted("subscription %q was changed, repositioned or failed meanwhile; look at it and try again", change.Name)

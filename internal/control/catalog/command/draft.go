@@ -60,6 +60,8 @@ type Draft struct {
 	Replaces subscription.Standing
 	// NeedsFormat says that the last release would misread it.
 	NeedsFormat bool
+	// IsUnasked says that a sink has asked for it, and no operator.
+	IsUnasked bool
 
 	// Build sets Head and Positions for a state. Fits fails if a later state needs another plan.
 	Build, Fits func(subscription.Standing) error

@@ -29,6 +29,9 @@ import (
 // Version is the format of an export. Each only adds to the last.
 const Version = version.ExportFormat
 
+// lastFormatWithFormerDefaults is that of release ef3b092d.
+const lastFormatWithFormerDefaults = 5
+
 // maxExportedHolds is far more than a cluster has at once.
 const maxExportedHolds = 100
 
@@ -61,7 +64,10 @@ func Of(e subscription.Standing) *fairfeedv1.ExportedSubscription {
 		out.RestoredEpoch = sub.StateEpoch()
 	}
 	out.Takeovers = convert.Bytes(&catalogv1.Tombstone{Ended: sub.Ended()})
-	out.UnseenRows = exportedUnseen(e)
+	out.UnseenRows, out.FormerDefaults = exportedUnseen(e), sub.Head.FormerDefaults
+	if changed := subscription.TermsTime(sub.Head); changed != max(out.UpdateUnixMs, 1) {
+		out.TermsUnixMs = changed
+	}
 	if created := sub.Head.Spec.ScanRowsPerSecond; created != sub.ScanRowsPerSecond {
 		out.CreatedScanRowsPerSecond = &created
 	}
@@ -115,6 +121,9 @@ func Parse(export *fairfeedv1.Export, clusterID uint64) ([]*Import, error) {
 		if export.FormatVersion <= lastFormatWithGuesses {
 			in.forgetExportedGuess(export.CatalogId)
 		}
+		if export.FormatVersion <= lastFormatWithFormerDefaults {
+			in.head.FormerDefaults = in.head.Spec.Sink != ""
+		}
 		names[in.Exported.Name], ids[in.head.Id] = true, true
 		all = append(all, in)
 	}
@@ -157,6 +166,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*Import, error) {
 		return nil, fail.Invalid("its takeovers are damaged; remove that field")
 	}
 	in.head.UpdateUnixMs, in.head.Ended = exported.UpdateUnixMs, takeovers.Ended
+	in.head.TermsUnixMs, in.head.FormerDefaults = exported.TermsUnixMs, exported.FormerDefaults
 	if size := len(exported.PositionKey); size != 0 && size != position.KeyBytes {
 		return nil, fail.Invalid("its position_key is damaged; remove that field")
 	}

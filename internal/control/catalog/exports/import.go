@@ -17,7 +17,7 @@ import (
 
 // Import is the command that restores one exported subscription. Its methods complete it until it is planned.
 type Import struct {
-	// Exported is as the export has it, and never changes. Its epoch is 0 if the export has none.
+	// Exported is as the export has it, but for KeepTerms. Its epoch is 0 if the export has none.
 	Exported subscription.Standing
 	// These begin as copies of that.
 	head      *catalogv1.Head
@@ -67,6 +67,20 @@ func (in *Import) Replace(e subscription.Standing) {
 	if later := subscription.LaterIn(e.Head, in.head); len(later) > 0 && slices.Contains(in.LaterSettings(e.Subscription), subscription.SinkSetting) {
 		subscription.CopySettings(in.head, e.Head, later)
 		subscription.NoteUpdate(in.head)
+	}
+}
+
+// NeedsFormat reports whether the last release would misread it.
+func (in *Import) NeedsFormat() bool {
+	return in.head.FormerDefaults || in.Exported.Rules().NeedsFormat()
+}
+
+// KeepTerms takes the terms that its copy has been given since the export, if any are among known.
+func (in *Import) KeepTerms(known []*catalogv1.Terms) {
+	if later := subscription.LaterTerms(in.head, known); later != nil {
+		for _, head := range []*catalogv1.Head{in.head, in.Exported.Head} {
+			head.Spec.Sink, head.Spec.Copy, head.TermsUnixMs = later.Sink, later.Copy, later.UnixMs
+		}
 	}
 }
 

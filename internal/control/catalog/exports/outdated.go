@@ -9,6 +9,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
 // hindsight is what an export's copy may have been given since.
@@ -125,6 +126,13 @@ func (in *Import) makeGood(now uint64) {
 		head.HasStrays = true
 	}
 	shape.Editions = shape.Editions.Remembering(in.since.followed)
+	if refills && in.isFindingUnseen() {
+		if e := in.Exported; !e.Rolling && e.ScanFindsAll(e.StartTS) {
+			in.beginSnapshotAgain()
+			return
+		}
+		head.UnseenRows = subscription.UnseenPending // A rescan would lack the rows that have gone since.
+	}
 	if refills {
 		all := keys.Set{shape.Ranges.Span()}
 		owed.Scan, owed.Rescan, owed.Reassigns = all, all, shape.MayHoldOtherKeys(head)
@@ -140,4 +148,16 @@ func (in *Import) makeGood(now uint64) {
 		p.Owed, p.Rows, p.Bytes = owing.Owed, owing.Rows, owing.Bytes
 	}
 	shape.NoteScansIn(head, in.Positions)
+}
+
+// isFindingUnseen reports whether an exact snapshot is still bringing a topic the rows that its readers already hold.
+func (in *Import) isFindingUnseen() bool { return in.head.UnseenRows == subscription.UnseenScanning }
+
+// beginSnapshotAgain is the only refill that a seek may make of such a topic.
+func (in *Import) beginSnapshotAgain() {
+	head, shape := in.head, in.shape
+	head.HasStrays, head.SkippedRows, shape.Editions.ChangesOnly = shape.RebuildLeavesStrays(head), new(false), nil
+	for part, share := range shape.Parts {
+		in.Positions[part] = shape.PositionOwing(part, position.Position{TS: head.StartTs, Unscanned: share.Ranges}, shape.Editions.Current())
+	}
 }

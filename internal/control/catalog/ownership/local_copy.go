@@ -228,7 +228,7 @@ func (reg *registry) merge(ctx context.Context, claims map[string]*catalogv1.Cla
 	return nil
 }
 
-// merged returns the later of two states of a record, with the replays of both.
+// merged returns the later of two states of a record, with the replays and the terms of both.
 func merged(stored, seen *catalogv1.Claim) *catalogv1.Claim {
 	next := proto.CloneOf(seen)
 	if stored.GetStamp() > seen.Stamp || stored.GetStamp() == seen.Stamp && !seen.Released {
@@ -236,7 +236,7 @@ func merged(stored, seen *catalogv1.Claim) *catalogv1.Claim {
 	}
 	next.RowsStamp, next.Replays = max(stored.GetRowsStamp(), seen.RowsStamp), fewReplays(slices.Concat(stored.GetReplays(), seen.Replays))
 	next.Restarts = fewReplays(slices.Concat(stored.GetRestarts(), seen.Restarts))
-	next.LossStamp = max(stored.GetLossStamp(), seen.LossStamp)
+	next.LossStamp, next.Terms = max(stored.GetLossStamp(), seen.LossStamp), subscription.MergeTerms(stored.GetTerms(), seen.Terms)
 	return next
 }
 

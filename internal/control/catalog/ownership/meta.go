@@ -100,6 +100,9 @@ func (o *Owner) bind(ctx context.Context, notes earlierNotes) error {
 // renewMeta returns nil if another puller was first.
 func (o *Owner) renewMeta(ctx context.Context, found sighting, isRestored bool) (_ *catalogv1.Meta, err error) {
 	next := proto.CloneOf(cmp.Or(found.meta, &catalogv1.Meta{ClusterId: o.pd.Store.ClusterID()}))
+	if found.meta != nil && next.FormatVersion <= 3 {
+		next.FormerDefaultsUntilTs = o.registry.now
+	}
 	next.FormatVersion, next.CatalogId = max(next.FormatVersion, backend.ReleasedFormat), cmp.Or(next.CatalogId, o.registry.now)
 	if next.FormatVersion < backend.FormatVersion && o.checkUpgraded(ctx) == nil {
 		next.FormatVersion = backend.FormatVersion

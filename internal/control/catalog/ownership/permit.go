@@ -63,6 +63,17 @@ func (reg *registry) everFollowed(claim *catalogv1.Claim) keys.Set {
 	return keys.SetFromProto(claim.EverFollowed)
 }
 
+// KnownTerms returns the terms that the registry has for each name.
+func (o *Owner) KnownTerms(ctx context.Context, names []string) (terms [][]*catalogv1.Terms, _ error) {
+	err := o.withRegistry(ctx, func(reg *registry) error {
+		for _, name := range names {
+			terms = append(terms, reg.get(NamesDir+name).GetTerms())
+		}
+		return nil
+	})
+	return terms, err
+}
+
 // Answer is the registry's, to the import of one subscription.
 type Answer struct {
 	Permit  Permit
@@ -117,6 +128,8 @@ func (o *Owner) Stamp(ctx context.Context, d *command.Draft, p Permit) error {
 		replayFrom = 0
 	}
 	err := o.Restamp(ctx, head, previous.Subscription, replayFrom)
-	head.RestartFromTs = subscription.Earlier(head.RestartFromTs, from)
+	if head.RestartFromTs = subscription.Earlier(head.RestartFromTs, from); d.IsUnasked {
+		previous.NoteUnasked(head)
+	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
@@ -44,12 +45,13 @@ const (
 	Suspended
 )
 
-// judgement is the verdict on the head that has stamp and place.
+// judgement is the verdict on the head that has stamp and place, and terms of that time.
 type judgement struct {
 	verdict
 	reason string
 	stamp  uint64
 	place  string
+	terms  int64
 	// claimed is the stamp that the name's claim had, and rollbackTS the registry's.
 	claimed, rollbackTS uint64
 	// elsewhere is what other catalogs' sinks deliver to its place, if it has strays.
@@ -69,7 +71,7 @@ func (o *Owner) judgementOf(sub *subscription.Subscription) judgement {
 	}
 	o.judged.RLock()
 	defer o.judged.RUnlock()
-	if j := o.judged.byName[sub.Name]; j.stamp == sub.Stamp() && j.place == sub.Place() {
+	if j := o.judged.byName[sub.Name]; j.stamp == sub.Stamp() && j.place == sub.Place() && j.terms == subscription.TermsTime(sub.Head) {
 		return j
 	}
 	return judgement{reason: "waiting for " + RegistryName}
@@ -233,7 +235,7 @@ func (o *Owner) subOrRelease(ctx context.Context, name string, batch *writeBatch
 func (o *Owner) judge(sub *subscription.Subscription, batch *writeBatch) judgement {
 	reg, head := o.registry, sub.Head
 	claim := reg.get(NamesDir + sub.Name)
-	j := judgement{stamp: sub.Stamp(), place: sub.Place(), claimed: claim.GetStamp(), rollbackTS: reg.rollbackTS()}
+	j := judgement{stamp: sub.Stamp(), place: sub.Place(), terms: subscription.TermsTime(head), claimed: claim.GetStamp(), rollbackTS: reg.rollbackTS()}
 	// A claim that is behind the head is free if it was released. One that is level with it is not: that was this subscription's end.
 	isOurs := j.claimed <= j.stamp && claim.isLive() && o.speaksFor(claim.CatalogId) || j.claimed < j.stamp && !claim.isLive()
 	isNext, rollbackTS := j.claimed == head.PriorStamp, head.RollbackTs
@@ -244,11 +246,21 @@ func (o *Owner) judge(sub *subscription.Subscription, batch *writeBatch) judgeme
 	}
 	isRestored := sub.Epoch < o.meta.RestoredTs || rollbackTS != j.rollbackTS
 	isClaimed := isOurs && j.claimed == j.stamp && claim.CatalogId == o.ID()
+	if isRestored && claim.isLive() && o.speaksFor(claim.CatalogId) && claim.AskedStamp != 0 && claim.AskedStamp <= j.stamp {
+		isOurs = true // The backup lacks no command.
+	}
+	terms, hasNewTerms := subscription.WithTermsOf(head, claim.GetTerms())
 	switch {
 	case head.Held != "":
 		j.verdict = Suspended
 	case j.claimed == 0 && o.wasServedElsewhere(sub):
 		j.verdict, j.reason = Suspended, "it has gone on in another cluster"
+	case !isRestored && isClaimed && subscription.LaterTerms(head, claim.Terms) != nil: // The backup was too young to be noticed.
+		j.verdict, j.reason = Suspended, o.whyNotOurs(claim)
+	case !isRestored && isClaimed && claim.Place == j.place && hasNewTerms:
+		next := proto.CloneOf(claim.Claim)
+		next.Terms = terms
+		batch.add(claim, claim.put(next))
 	case !isRestored && isClaimed && claim.Place == j.place:
 		j.verdict, j.elsewhere = Served, o.followedElsewhere(sub)
 		if running := reg.running(claim.revision, claim.FormerCatalogs...); running != "" {
@@ -294,6 +306,9 @@ func (o *Owner) swap(sub *subscription.Subscription, prior record, batch *writeB
 		Keys: subscription.Covering(touched).Proto(), Outlined: subscription.KeyBytes(touched) > subscription.MaxFormerBytes, EverFollowed: subscription.Covering(touched.Union(sub.Shape.Editions.EverCleared())).Proto(),
 		RowsStamp: prior.GetRowsStamp(), Replays: prior.GetReplays(), Restarts: prior.GetRestarts(),
 		LossStamp: max(prior.GetLossStamp(), sub.Head.LossStamp), Lost: sub.Lost,
+	}
+	if next.Terms, _ = subscription.WithTermsOf(sub.Head, prior.GetTerms()); sub.AskedStamp() != next.Stamp {
+		next.AskedStamp = sub.AskedStamp()
 	}
 	rulesTook, rulesBrought := sub.RulesSince(prior.GetStamp())
 	if sub.WantsRows() || rulesBrought {

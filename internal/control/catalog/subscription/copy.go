@@ -12,6 +12,9 @@ import (
 // A copy that is rebuilt may have strays: rows of keys that are not followed. Only its owner knows whether those can be
 // another subscription's, so the spec says. journal/whose-copy.md has the reasons.
 
+// Copy says whose rows a consumer's copy holds.
+type Copy = fairfeedv1.SubscriptionSpec_Copy
+
 // CopyUnsaid is the setting of a spec that does not say.
 const CopyUnsaid = fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED
 
@@ -19,7 +22,7 @@ const CopyUnsaid = fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED
 var ErrSinksCopy = fail.Invalid("copy is for consumers, and a sink knows its own rows; leave it out")
 
 // CheckCopy refuses a number that names no kind of copy.
-func CheckCopy(kind fairfeedv1.SubscriptionSpec_Copy) error {
+func CheckCopy(kind Copy) error {
 	if _, known := fairfeedv1.SubscriptionSpec_Copy_name[int32(kind)]; !known {
 		return fail.Invalid("copy %d is not OWN or SHARED", kind)
 	}

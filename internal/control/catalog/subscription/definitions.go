@@ -27,6 +27,8 @@ type Definitions interface {
 	Picked(ctx context.Context, rules []string, from, to uint64) (keys.Set, error)
 	// Skipped returns the keys that a stream of sub would clear or scan for the DDLs and imports above from, and up to to.
 	Skipped(ctx context.Context, sub *Subscription, from, to uint64) (keys.Set, error)
+	// CheckSkipped fails as a part's stream would, if a DDL above its position and up to ts would stop that.
+	CheckSkipped(ctx context.Context, sub *Subscription, part uint32, ts uint64) error
 	// Renamed returns the keys whose rows a copy of some time from from to to misplaces, if it matches the tables at ts by their names.
 	// With missedList, the copy may also have tables under any name that was free at from.
 	Renamed(ctx context.Context, sub *Subscription, from, ts, to uint64, missedList bool) (keys.Set, error)
@@ -70,6 +72,9 @@ func (s *Subscription) OwedByRules(ctx context.Context, tables Definitions, edit
 // ApplyRules completes what Resume has returned, with the changes of rules that its position has yet to hear of.
 func (s *Subscription) ApplyRules(ctx context.Context, tables Definitions, part uint32, start Resumption) (Resumption, error) {
 	start, err := s.withoutLaterTables(ctx, tables, start)
+	if err == nil && start.Skips && tables != nil {
+		err = tables.CheckSkipped(ctx, s, part, start.At.TS)
+	}
 	if err != nil {
 		return start, err
 	}

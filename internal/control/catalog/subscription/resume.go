@@ -6,6 +6,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 // Resumption is where a stream begins, and what its consumer must do first.
@@ -40,6 +41,8 @@ type Resumption struct {
 	MinPageTS uint64
 	// ReplanTS, unless 0, says that the stream reads no page, and must resume again once it has reached this.
 	ReplanTS uint64
+	// Skips says that From has been moved on from the position, past DDLs that may have to stop the stream.
+	Skips bool
 }
 
 // Resume returns how a part's stream begins at a position of some edition, or at its acknowledged one if from is nil.
@@ -63,8 +66,10 @@ func (e Standing) Resume(part uint32, from *position.Position, edition uint64) (
 	owed := start.surelyOwed(editions, acked).Intersect(share.Ranges)
 	cleared = cleared.Union(sub.unbegun(owed, *from, edition))
 	stale, staleUntil := sub.staleKeys(owed)
-	if start.At.TS < staleUntil && sub.SinkKind().Mirrors && len(share.Ranges.Subtract(stale)) == 0 {
+	isMirror := sub.SinkKind().Mirrors && !sinkkind.SkipsOf(sub.Head.Spec.Sink).Any() // No reload brings an archive the rows that are gone.
+	if start.At.TS < staleUntil && isMirror && len(share.Ranges.Subtract(stale)) == 0 {
 		// All its rows are about to be replaced. A replay would only have it undo DDLs, which those rows may not allow.
+		start.Skips = true
 		start.From.TS, start.From.Unscanned, start.At.TS = staleUntil, start.At.Unscanned, staleUntil
 	}
 	if start.At.TS < staleUntil {

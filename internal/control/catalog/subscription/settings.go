@@ -51,7 +51,7 @@ func SettingTimes(head *catalogv1.Head) []int64 {
 // NoteUpdate dates some settings. It needs no store, since a pause must work without one.
 func NoteUpdate(head *catalogv1.Head, updated ...Setting) {
 	times := SettingTimes(head)
-	head.UpdateUnixMs = max(head.UpdateUnixMs+1, time.Now().UnixMilli())
+	head.TermsUnixMs, head.UpdateUnixMs = TermsTime(head), max(head.UpdateUnixMs+1, time.Now().UnixMilli())
 	for _, s := range updated {
 		times[s] = head.UpdateUnixMs
 	}
@@ -61,6 +61,11 @@ func NoteUpdate(head *catalogv1.Head, updated ...Setting) {
 // CopySettings gives head some of another's, with their times.
 func CopySettings(head, from *catalogv1.Head, copied []Setting) {
 	times, theirs := SettingTimes(head), SettingTimes(from)
+	head.TermsUnixMs = TermsTime(head)
+	terms := TermsOf(head)
+	if later := TermsOf(from); later.UnixMs >= terms.UnixMs {
+		terms = later
+	}
 	for _, s := range copied {
 		switch times[s] = theirs[s]; s {
 		case pauseSetting:
@@ -70,9 +75,9 @@ func CopySettings(head, from *catalogv1.Head, copied []Setting) {
 		case prioritySetting:
 			head.Priority = from.Priority
 		case copySetting:
-			head.Spec.Copy = from.Spec.Copy
+			head.Spec.Copy, head.TermsUnixMs = terms.Copy, terms.UnixMs
 		case SinkSetting:
-			head.Spec.Sink, head.PassedKeys = from.Spec.Sink, from.PassedKeys
+			head.Spec.Sink, head.TermsUnixMs, head.PassedKeys = terms.Sink, terms.UnixMs, from.PassedKeys
 		}
 	}
 	if from.UpdateUnixMs <= head.UpdateUnixMs { // It is also the revision that requests name, and so must move.

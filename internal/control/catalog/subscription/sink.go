@@ -18,6 +18,18 @@ func (s *Subscription) Sink() (uri string, version uint64) {
 	return s.Head.Spec.Sink, s.Head.SinkVersion
 }
 
+// SinkToRun returns the URI that s's sink goes by. One from before release 5f0f7990 keeps the defaults that it had.
+func (s *Subscription) SinkToRun() string {
+	uri, kind := s.Head.Spec.Sink, s.SinkKind()
+	switch {
+	case s.Head.FormerDefaults && kind.Mirrors:
+		return sinkkind.WithDefault(uri, "audit", "false")
+	case s.Head.FormerDefaults && kind.Nameless:
+		return sinkkind.WithDefault(uri, "late-clears", "false")
+	}
+	return uri
+}
+
 // SinkIdentity returns that of the destination to which s was last delivered, or nil if that is not known.
 func (s *Subscription) SinkIdentity() *fairfeedv1.SinkIdentity { return s.Head.SinkIdentity }
 
@@ -36,9 +48,9 @@ func (s *Subscription) SetSink(head *catalogv1.Head, uri string) error {
 	if head.Id != s.ID || head.SinkVersion != s.Head.SinkVersion {
 		return fail.Aborted("the sink of subscription %q was changed meanwhile", s.Name)
 	}
-	head.Spec.Sink = uri
 	head.NoEmptyValues = head.NoEmptyValues && uri != ""
 	NoteUpdate(head, SinkSetting)
+	SetTerms(head, uri, head.Spec.Copy)
 	s.RestartSink(head)
 	return nil
 }

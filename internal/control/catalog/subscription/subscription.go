@@ -202,5 +202,18 @@ func SortByName(subs []*Subscription) []*Subscription {
 	return subs
 }
 
+// AskedStamp returns the last stamp that a command has made. A sink's own rescan, or a copy that goes back, undoes no command.
+func (s *Subscription) AskedStamp() uint64 {
+	if s.Head.UnaskedStamp == s.Stamp() {
+		return s.Head.AskedStamp
+	}
+	return s.Stamp()
+}
+
+// NoteUnasked says that no command has made the stamp of next, which replaces s.
+func (s *Subscription) NoteUnasked(next *catalogv1.Head) {
+	next.AskedStamp, next.UnaskedStamp = s.AskedStamp(), next.Stamp
+}
+
 // Stamp is the epoch if an earlier release wrote that.
 func (s *Subscription) Stamp() uint64 { return max(s.Head.Stamp, s.Epoch) }

@@ -77,6 +77,8 @@ func local_request_Fairfeed_CreateSubscription_0(ctx context.Context, marshaler 
 	return msg, metadata, err
 }
 
+var filter_Fairfeed_ListSubscriptions_0 = &utilities.DoubleArray{Encoding: map[string]int{}, Base: []int(nil), Check: []int(nil)}
+
 func request_Fairfeed_ListSubscriptions_0(ctx context.Context, marshaler runtime.Marshaler, client extFairfeedv1.FairfeedClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq extFairfeedv1.ListSubscriptionsRequest
@@ -84,6 +86,12 @@ func request_Fairfeed_ListSubscriptions_0(ctx context.Context, marshaler runtime
 	)
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Fairfeed_ListSubscriptions_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	msg, err := client.ListSubscriptions(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
 	return msg, metadata, err
@@ -94,6 +102,12 @@ func local_request_Fairfeed_ListSubscriptions_0(ctx context.Context, marshaler r
 		protoReq extFairfeedv1.ListSubscriptionsRequest
 		metadata runtime.ServerMetadata
 	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Fairfeed_ListSubscriptions_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
 	msg, err := server.ListSubscriptions(ctx, &protoReq)
 	return msg, metadata, err
 }
