@@ -70,6 +70,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
+- [A full file system lost changes, and gave rows that were never committed](full-disk-loses-changes.md)
 - [A stale page from a new leader could miss a commit](stale-page-from-a-leader-misses-commits.md)
 - [A shard that was lost before its split was recorded went unnoticed](shard-lost-before-it-is-recorded.md)
 - [A table's shard that was lost while no puller ran went unnoticed](restart-forgets-split-tables.md)
@@ -298,6 +299,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [Full file systems hid a restore of PD](full-disk-hides-pd-restore.md)
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 - [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
 - [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)

@@ -134,6 +134,8 @@ func (d *disk) PutNote(_ context.Context, name string, note []byte) error {
 	return nil
 }
 
+func (d *disk) PutTag(ctx context.Context, note []byte) error { return d.PutNote(ctx, "tag", note) }
+
 // copyOf returns an empty disk for nil.
 func copyOf(original *disk) *disk {
 	copied := new(disk)

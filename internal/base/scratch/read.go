@@ -55,8 +55,13 @@ func (s *Span) Recycle() {
 // Read appends to dst what was written to one or more consecutive extents.
 func (f *File) Read(dst []byte, extents ...Extent) ([]byte, error) {
 	span, err := f.ReadSpan(extents[0], extents[len(extents)-1])
+	unchecked := len(span.data)
 	for i := 0; err == nil && i < len(extents); i++ {
 		_, err = span.Piece(extents[i])
+		unchecked -= extents[i].Size()
+	}
+	if err == nil && unchecked != 0 {
+		err = fmt.Errorf("%w: %s has a gap after %d", ErrCorrupt, f.file.Name(), extents[0].offset)
 	}
 	if err != nil {
 		return nil, err

@@ -85,6 +85,12 @@ func (d *Disk) tryTake(bytes int64) bool {
 	return true
 }
 
+func (d *Disk) giveBack(bytes int64) {
+	for ; d != nil; d = d.whole {
+		d.space.Add(-bytes)
+	}
+}
+
 // SetEvictor makes d's own files a cache, which gives way to its parts. evict removes one of them, and reports whether there was any.
 func (d *Disk) SetEvictor(evict func() bool) { d.evict.Store(&evict) }
 
@@ -172,8 +178,10 @@ func (f *File) Append(data []byte) (Extent, error) {
 }
 
 // AppendPieces is Append for data that is read back in pieces, which end at the ascending offsets of ends.
+// After an error the next write goes in the same place.
 func (f *File) AppendPieces(data []byte, ends []int) ([]Extent, error) {
-	if !f.disk.tryTake(inBlocks(f.length+int64(len(data))) - f.Size()) {
+	growth := inBlocks(f.length+int64(len(data))) - f.Size()
+	if !f.disk.tryTake(growth) {
 		return nil, ErrFull
 	}
 	offset, start, extents := f.length, 0, make([]Extent, len(ends))
@@ -181,14 +189,19 @@ func (f *File) AppendPieces(data []byte, ends []int) ([]Extent, error) {
 		extents[i] = Extent{offset: offset + int64(start), size: uint32(end - start), checksum: crc32.Checksum(data[start:end], castagnoli)}
 		start = end
 	}
-	f.length += int64(len(data))
-	defer f.planWriteBack()
-	return extents, f.disk.withRoom(func() error {
+	err := f.disk.withRoom(func() error {
 		return f.disk.device.move(len(data), func() error {
 			_, err := f.file.WriteAt(data, offset)
 			return err
 		})
 	})
+	if err != nil {
+		f.disk.giveBack(growth)
+		return nil, err
+	}
+	f.length += int64(len(data))
+	f.planWriteBack()
+	return extents, nil
 }
 
 // Remove deletes the file. Reads still under way fail.
@@ -197,8 +210,6 @@ func (f *File) Remove() {
 		_ = f.file.Close()
 		_ = os.Remove(f.file.Name())
 	})
-	for d := f.disk; d != nil; d = d.whole {
-		d.space.Add(-f.Size())
-	}
+	f.disk.giveBack(f.Size())
 	f.disk.root().noteClosed(f)
 }

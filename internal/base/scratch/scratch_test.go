@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -76,6 +78,40 @@ func TestDamageIsNoticed(t *testing.T) {
 			t.Errorf("read %q, %v; want %v", data, err, want)
 		}
 		file.Remove()
+	}
+}
+
+// fullOnce writes half of what it is first given.
+type fullOnce struct {
+	osFile
+	failed bool
+}
+
+func (f *fullOnce) WriteAt(data []byte, offset int64) (int, error) {
+	if f.failed {
+		return f.osFile.WriteAt(data, offset)
+	}
+	f.failed = true
+	n, _ := f.osFile.WriteAt(data[:len(data)/2], offset)
+	return n, syscall.ENOSPC
+}
+
+func TestAFailedWriteLeavesNoHole(t *testing.T) {
+	disk := Open(t.TempDir(), 1<<20).Part(1 << 20)
+	file, first := write(t, disk)
+	defer file.Remove()
+	file.file = &fullOnce{osFile: file.file}
+	more := strings.Repeat("more", blockBytes)
+	if _, err := file.Append([]byte(more)); !NoSpace(err) || disk.Used() != blockBytes || disk.whole.Used() != blockBytes {
+		t.Errorf("the write gave %v, and %d and %d bytes are used", err, disk.Used(), disk.whole.Used())
+	}
+	second, err := file.Append([]byte(more))
+	if data, readErr := file.Read(nil, first, second); err != nil || string(data) != content+more {
+		t.Errorf("read back %d bytes of %d: %v, %v", len(data), len(content+more), err, readErr)
+	}
+	third, _ := file.Append([]byte(content))
+	if data, err := file.Read(nil, first, third); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("a read gave %d bytes, though it checked only %d: %v", len(data), 2*len(content), err)
 	}
 }
 

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -176,6 +178,23 @@ func TestADiskThatFailsStopsNothing(t *testing.T) {
 	w, file := newStillWorld(t), filepath.Join(t.TempDir(), "file")
 	check(t, os.WriteFile(file, nil, 0o600))
 	w.start(w.etcd, Config{Witness: scratch.NewNotebook(file)}).consume("orders")
+}
+
+// fullDisk has no block left for a note.
+type fullDisk struct{ *scratch.Notebook }
+
+func (fullDisk) PutNote(context.Context, string, []byte) error { return syscall.ENOSPC }
+
+func TestAFullDiskStillShowsARollbackOfPD(t *testing.T) {
+	pd, dir := catalogtest.Etcd(t), t.TempDir()
+	running := (&world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: pd}).start(pd, Config{Witness: fullDisk{scratch.NewNotebook(dir)}})
+	catalogtest.Background(t, running.Run)
+	running.consume("orders")
+	backup := running.backUpEtcd()
+	running.change(Change{Name: "orders", Rescan: keys.Set{span("a", "z")}})
+	if !running.restorePD(backup, scratch.NewNotebook(dir)).hasRollback() {
+		t.Error("it went unnoticed")
+	}
 }
 
 func TestTheRollbackOfPDAndOfEveryDataDirectoryIsNoticed(t *testing.T) {

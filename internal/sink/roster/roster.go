@@ -40,8 +40,8 @@ type Runner struct {
 	// Process tells apart the processes that advertise one address.
 	Process string `json:"process,omitempty"`
 	// Protocol is its version.Protocol. Release 5f0f7990 sets only Judges, and goes by Fitness only if every runner has that.
-	Protocol int `json:"protocol,omitempty"`
-	Judges bool `json:"judges,omitempty"`
+	Protocol int  `json:"protocol,omitempty"`
+	Judges   bool `json:"judges,omitempty"`
 	// Fitness is sorted by subscription, and leaves out the sinks of which there is nothing to say.
 	Fitness []Fitness `json:"fitness,omitempty"`
 }

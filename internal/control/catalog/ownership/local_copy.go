@@ -40,6 +40,8 @@ type Notebook interface {
 	Notes(ctx context.Context) ([][]byte, error)
 	// PutNote adds or replaces one.
 	PutNote(ctx context.Context, name string, note []byte) error
+	// PutTag replaces one tiny note, even if the disk is full.
+	PutTag(ctx context.Context, note []byte) error
 }
 
 type localCopy struct {
@@ -127,9 +129,15 @@ func (o *Owner) saveLocalCopy(ctx context.Context) error {
 		return backend.Unreachable(ctx, RegistryName, errRegistryMoved)
 	}
 	w.count, w.news = backend.FirstKV(resp, 1).Version, false
+	if o.config.Notebook == nil {
+		return nil
+	}
 	var saving errgroup.Group // Side by side, they share the disk's syncs.
+	saving.Go(func() error {  // The count alone shows a restore.
+		return o.config.Notebook.PutTag(ctx, sealed(&catalogv1.Sighting{ClusterId: o.pd.Store.ClusterID(), WitnessId: w.id, Count: w.count}))
+	})
 	for i, unsaved := range w.unsaved {
-		if unsaved && o.config.Notebook != nil {
+		if unsaved {
 			saving.Go(func() error {
 				note := &catalogv1.Sighting{ClusterId: o.pd.Store.ClusterID(), WitnessId: w.id, Count: w.count, Claims: w.seen[i]}
 				err := o.config.Notebook.PutNote(ctx, fmt.Sprintf("ledger-%02x", i), sealed(note))

@@ -80,6 +80,7 @@ type oneNote []byte
 
 func (n oneNote) Notes(context.Context) ([][]byte, error)       { return [][]byte{n}, nil }
 func (n oneNote) PutNote(context.Context, string, []byte) error { return nil }
+func (n oneNote) PutTag(context.Context, []byte) error          { return nil }
 
 func TestNoFlippedBitOfANoteIsBelieved(t *testing.T) {
 	pd, notebook := catalogtest.Etcd(t), scratch.NewNotebook(t.TempDir())
