@@ -246,6 +246,16 @@ func TestRollingRowsNeverFollowANewerChange(t *testing.T) {
 	}
 }
 
+// The tail and its repair each work out a watermark before they wait for their turn to send.
+func TestAWatermarkThatWasOvertakenDoesNotGoBack(t *testing.T) {
+	r := newRecorder(t, new(catalog.Subscription), &pullerv1.ReadRequest{Leg: &pullerv1.Leg{ProgressTs: 4}})
+	for _, ts := range []uint64{9, 7} {
+		if err := r.send(t.Context(), &pullerv1.ReadResponse{ResolvedTs: ts}); err != nil || r.sent[len(r.sent)-1].ResolvedTs != 9 {
+			t.Errorf("it sent %v, and got %v", r.sent, err)
+		}
+	}
+}
+
 func TestAPageOlderThanWhatTheOverlayForgotIsNotSent(t *testing.T) {
 	for why, c := range map[string]struct {
 		memory   int64
