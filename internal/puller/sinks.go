@@ -148,7 +148,7 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	return destination.Scope{
 		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Epoch: sub.Epoch,
 		UnseenRemedy:  c.Catalog.Standing(sub).UnseenRemedy(),
-		WithholdsRows: sub.Rules().WithholdRows(), NewlyWithholds: sub.NewlyWithholds(c.Progress(sub)[part]),
+		WithholdsRows: sub.Rules().WithholdRows(),
 	}, nil
 }
 
@@ -171,6 +171,10 @@ func (c sinkCatalog) Delivers(ctx context.Context, name string, id uint64) (bool
 		return false, nil
 	}
 	return err == nil && sub.ID == id && sinkOf(sub).URI != "", err
+}
+
+func (c sinkCatalog) ClaimedElsewhere(ctx context.Context, name string, id uint64) (bool, error) {
+	return c.Owner.ClaimedElsewhere(ctx, name, id)
 }
 
 func (c sinkCatalog) Standing(s sink.Sink, part int, session uint64) (sink.Standing, error) {
@@ -238,6 +242,18 @@ func stillOwns(sub *catalog.Subscription, s sink.Sink, part int, session uint64)
 		return errOtherOwner
 	}
 	return nil
+}
+
+type awaitFunc = func(context.Context, *catalog.Subscription) error
+
+// awaitingSinks extends a wait for the streams to the sinks, which may hold what they have read.
+func (p *Puller) awaitingSinks(awaitStreams awaitFunc) awaitFunc {
+	return func(ctx context.Context, sub *catalog.Subscription) error {
+		if err := awaitStreams(ctx, sub); err != nil || !sub.IsSink() {
+			return err
+		}
+		return p.sinks.AwaitRestart(ctx, sinkOf(sub))
+	}
 }
 
 // adminSinks is the sinks as administration sees them.

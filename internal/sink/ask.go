@@ -11,9 +11,10 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// asker puts the leading part's questions about tables to the pullers.
+// asker puts a part's questions about tables to the pullers.
 type asker struct {
 	host   *Host
 	leader *peerv1.Leader
@@ -41,11 +42,17 @@ func (a asker) ask(ctx context.Context, call func(peerv1.SinkTablesClient) error
 	return err
 }
 
-func (a asker) findOwed(ctx context.Context) (owed keys.Set, err error) {
-	err = a.ask(ctx, func(puller peerv1.SinkTablesClient) error {
-		found, err := puller.FindOwed(ctx, &peerv1.FindOwedRequest{Leader: a.leader})
-		owed = keys.SetFromProto(found.GetOwed())
+// findStart is for a stream of some epoch that begins at a position. It fails if that epoch is over.
+func (a asker) findStart(ctx context.Context, epoch uint64, from []byte) (destination.Start, error) {
+	var found *peerv1.FindOwedResponse
+	err := a.ask(ctx, func(puller peerv1.SinkTablesClient) (err error) {
+		found, err = puller.FindOwed(ctx, &peerv1.FindOwedRequest{Leader: a.leader, Position: from})
 		return err
 	})
-	return owed, err
+	if found.GetEpoch() > epoch {
+		err = destination.ErrChanged
+	}
+	return destination.Start{
+		Owed: keys.SetFromProto(found.GetOwed()), Changed: keys.SetFromProto(found.GetChanged()), Narrowed: keys.SetFromProto(found.GetNarrowed()),
+	}, err
 }

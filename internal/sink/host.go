@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -68,6 +69,8 @@ type Catalog interface {
 	Knows(ctx context.Context, name string, id uint64) (bool, error)
 	// Delivers is a destination.Part's.
 	Delivers(ctx context.Context, name string, id uint64) (bool, error)
+	// ClaimedElsewhere is a destination.Part's.
+	ClaimedElsewhere(ctx context.Context, name string, id uint64) (bool, error)
 	// Standing returns, from a cache, how far every part has come. It fails with ABORTED unless session owns the part.
 	Standing(sink Sink, part int, session uint64) (Standing, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.
@@ -77,8 +80,6 @@ type Catalog interface {
 	NoteEmptyValue(ctx context.Context, sink Sink) error
 	// NoteLacks stores what a replica lacks, for statuses while no process runs it. It asks etcd only if that is news.
 	NoteLacks(ctx context.Context, sink Sink, part int, session uint64, lacks string) error
-	// RequireFormat fails while a process of the last release may take a part over. Once it has succeeded, none can.
-	RequireFormat(context.Context) error
 	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan.
 	TakenUnscanned(ctx context.Context, sink Sink, part int) (keys.Set, error)
 }
@@ -232,6 +233,21 @@ func (h *Host) Run(ctx context.Context) {
 		case <-ticker.C:
 		case <-h.changed:
 		case <-view.Replaced:
+		}
+	}
+}
+
+// AwaitRestart returns once no process runs a part under an earlier setting of sink. If ctx ends first, the error names one that may.
+func (h *Host) AwaitRestart(ctx context.Context, sink Sink) error {
+	isEarlier := func(part roster.Part) bool { return part.Subscription == sink.ID && part.Version < sink.Version }
+	for {
+		runners, err := h.roster.Read(ctx)
+		i := slices.IndexFunc(runners, func(r roster.Runner) bool { return slices.ContainsFunc(r.Parts, isEarlier) })
+		if err != nil || i < 0 {
+			return err
+		}
+		if !wait.Sleep(ctx, reviewInterval/5) {
+			return fmt.Errorf("%s has yet to drop the rows that its sink holds", runners[i].Address)
 		}
 	}
 }

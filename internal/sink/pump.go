@@ -39,8 +39,9 @@ type pump struct {
 	// sweeper is nil unless clears may wait. unswept is Turn.Unswept, until the stream has begun.
 	sweeper *sweeper
 	unswept clearing
-	// tables is nil unless the subscription follows some. reachedTS is then the stream's position.
+	// tables is nil unless the subscription follows some. from is then the stream's position, and reachedTS its timestamp.
 	tables    *tables
+	from      []byte
 	reachedTS uint64
 	rules     rules
 	scope     *scope
@@ -176,7 +177,7 @@ func (p *pump) preface(batch *client.Batch) error {
 		err = p.flush()
 	}
 	if err == nil && batch.Tables != nil {
-		err = p.tables.list(p.epoch.Load(), batch.TablesTS, batch.Tables)
+		err = p.tables.list(p.epoch.Load(), batch.TablesTS, p.from, batch.Tables)
 	}
 	for _, cleared := range batch.Clear {
 		if err == nil {
@@ -222,7 +223,7 @@ func (p *pump) reach() error {
 	if p.sweeper.reach(); p.tables == nil || p.split {
 		return p.empty.reach(p.checkpoint.Watermark)
 	}
-	p.reachedTS = p.checkpoint.ResumeTS
+	p.from, p.reachedTS = p.checkpoint.Position, p.checkpoint.ResumeTS
 	return p.tables.barrier.release(p.flush)
 }
 

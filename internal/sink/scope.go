@@ -14,7 +14,9 @@ import (
 type scope struct {
 	cached   func() (destination.Scope, error)
 	followed func() (own, others keys.Set, _ error)
+	begun    func(epoch uint64, from []byte) (destination.Start, error)
 	others   keys.Set
+	start    destination.Start
 	latest   atomic.Pointer[destination.Scope]
 }
 
@@ -22,6 +24,9 @@ func (d *delivery) newScope(ctx context.Context, turn Turn) *scope {
 	return &scope{
 		cached:   func() (destination.Scope, error) { return d.host.Catalog.Scope(d.Sink, d.part, turn.Session) },
 		followed: func() (_, _ keys.Set, _ error) { return d.host.Catalog.Followed(ctx, d.Sink) },
+		begun: func(epoch uint64, from []byte) (destination.Start, error) {
+			return d.newAsker(turn).findStart(ctx, epoch, from)
+		},
 	}
 }
 
@@ -33,7 +38,7 @@ func (s *scope) readCache() error {
 		return nil
 	}
 	found, err := s.cached()
-	if found.Others = s.others; err == nil {
+	if found.Others, found.Start = s.others, s.start; err == nil {
 		s.latest.Store(&found)
 	}
 	return err
@@ -47,4 +52,12 @@ func (s *scope) readEtcd() (err error) {
 		return err
 	}
 	return s.readCache()
+}
+
+// readStart comes with each list of tables. from is where its stream begins, or nil for the acknowledged position.
+func (s *scope) readStart(epoch uint64, from []byte) (err error) {
+	if s != nil {
+		s.start, err = s.begun(epoch, from)
+	}
+	return err
 }

@@ -1,7 +1,6 @@
 package sink
 
 import (
-	"context"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -37,15 +36,14 @@ type clearing struct {
 	beforeTS uint64
 }
 
-func (d *delivery) newSweeper(ctx context.Context, of *scope) *sweeper {
+func newSweeper(of *scope) *sweeper {
 	return &sweeper{postponable: func() (keys.Set, keys.Share, error) {
 		err := of.readEtcd()
 		scope := of.get()
-		// An owner of the last release would not take up the clears that wait.
-		if err != nil || scope.NewlyWithholds || scope.WithholdsRows || d.host.Catalog.RequireFormat(ctx) != nil {
+		if err != nil || scope.WithholdsRows {
 			return nil, scope.Territory, err
 		}
-		return scope.Followed, scope.Territory, nil
+		return scope.Followed.Subtract(scope.Narrowed), scope.Territory, nil
 	}}
 }
 

@@ -55,10 +55,13 @@ func (d *delivery) recordEpoch(epoch uint64) {
 	}
 }
 
-// list gives the writer every table as of ts, where a stream of some epoch begins.
-func (t *tables) list(epoch, ts uint64, all []*fairfeedv1.Table) error {
+// list gives the writer every table as of ts, where a stream of some epoch begins at a position.
+func (t *tables) list(epoch, ts uint64, from []byte, all []*fairfeedv1.Table) error {
 	t.tracker.List(all, t.previousValues)
 	if err := t.barrier.awaitListing(epoch); err != nil {
+		return err
+	}
+	if err := t.scope.readStart(epoch, from); err != nil {
 		return err
 	}
 	return t.define(destination.Schema{TS: ts, Listed: append([]*fairfeedv1.Table{}, all...)})

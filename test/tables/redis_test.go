@@ -56,8 +56,13 @@ func (c redisCase) holds(prefix, want string) {
 }
 
 func (c redisCase) invalidate() {
-	c.redis.do("MSET", "k:a:1", 1, "k:a:2", 1, "k:a:3", 1, "k:a:77", 1, "k:a:1:sessions", 1, "k:b:1", 1)
+	fill := func() {
+		c.redis.do("MSET", "k:a:1", 1, "k:a:2", 1, "k:a:3", 1, "k:a:77", 1, "k:a:1:sessions", 1, "k:b:1", 1)
+	}
+	fill()
 	c.ask("create", "--table 'invalidates.*' --snapshot=no"+c.sink("del=k:{table}:{n}"))
+	c.holds("k:", "a:1:sessions") // Nobody knows which changes those entries have missed.
+	fill()
 	c.holds("k:", "a:1 a:1:sessions a:2 a:3 a:77 b:1")
 	c.run("UPDATE a SET n = 77 WHERE id = 1; UPDATE a SET n = NULL WHERE id = 2")
 	c.holds("k:", "a:1:sessions a:3 b:1")

@@ -37,6 +37,11 @@ func (c *Catalog) ApplyRules(ctx context.Context, sub *Subscription, part uint32
 	return sub.ApplyRules(ctx, c.definitions(), part, start)
 }
 
+// Reshaped is sub's, by TiDB's definitions. Only a puller has those.
+func (c *Catalog) Reshaped(ctx context.Context, sub *Subscription, start Resumption) (changed, narrowed keys.Set, _ error) {
+	return sub.Reshaped(ctx, c.definitions(), start)
+}
+
 // Foresee returns s's progress with the rows that its streams will find owed by changes of rules. It is for statuses,
 // which must answer while the definitions cannot be read, so it then adds none.
 func (c *Catalog) Foresee(ctx context.Context, s Standing) Progress {

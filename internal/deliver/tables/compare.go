@@ -44,13 +44,16 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 			listed = append(listed, change.After)
 		}
 	}
-	return catalog.Difference{Added: c.added.keys(), Removed: c.removed.keys().Subtract(keysOf(listed)), Changed: c.changed.keys(), Rekeyed: c.rekeyed.keys()}, nil
+	removed := c.removed.keys().Subtract(keysOf(listed))
+	return catalog.Difference{
+		Added: c.added.keys(), Removed: removed, Changed: c.changed.keys(), Rekeyed: c.rekeyed.keys(), Narrowed: c.narrowed.keys().Union(removed),
+	}, nil
 }
 
 // comparison gathers a catalog.Difference.
 type comparison struct {
-	present, former                  audience
-	added, removed, changed, rekeyed ids
+	present, former                            audience
+	added, removed, changed, rekeyed, narrowed ids
 	// isUnsure says that the former rules have no list for that time, so that a copy may or may not have any of their tables.
 	isUnsure bool
 	// eventsOnly says that the readers want the rows of added tables, and no others.
@@ -89,6 +92,9 @@ func (c *comparison) add(change schema.Change) {
 	is, was := c.present.wanted.Has(table) && present.Sends(table.Table), c.former.wanted.Has(table) && (c.isUnsure || former.Sends(table.Table))
 	if is && c.isUnsure {
 		c.added.add(table)
+	}
+	if is && was && present.Hides(former, table.Table) {
+		c.narrowed.add(table)
 	}
 	switch {
 	case is && !was:

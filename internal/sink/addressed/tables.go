@@ -1,7 +1,6 @@
 package addressed
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -172,12 +171,11 @@ func (t *Tables[T, E]) Strangers() []int64 {
 }
 
 // Refills takes the ids that a list vacates, and returns those whose rows must take their place. A schema change
-// or a clear brings its own rows, but no scan is sure to follow these. So call Owe for them before any row goes.
+// or a clear brings its own rows, but no scan is sure to follow these. So they must be secured before any row goes.
 func (t *Tables[T, E]) Refills(vacated []int64, entries map[int64]E) (ids []int64) {
 	inherited := map[Name]bool{}
 	for _, id := range vacated {
 		switch entry := entries[id].common(); {
-		case t.IsAhead(entry):
 		case t.has(id):
 			ids = append(ids, id)
 		case entry.SubscriptionID != t.Part.ID:
@@ -193,7 +191,7 @@ func (t *Tables[T, E]) Refills(vacated []int64, entries map[int64]E) (ids []int6
 	return ids
 }
 
-// IsAhead reports whether the stream has yet to come to the schema change that made an entry. It repeats that, with its scan.
+// IsAhead reports whether an entry was made later than where the stream is, which may then be about to make it again.
 func (t *Tables[T, E]) IsAhead(entry Entry) bool {
 	return entry.SubscriptionID == t.Part.ID && entry.TS > t.TS
 }
@@ -207,24 +205,4 @@ func (t *Tables[T, E]) Enter(id int64, entry *Entry) (changed bool) {
 	entry.Name, entry.Address, entry.TS = table.FullName(), table.Address, t.TS
 	entry.Subscription, entry.SubscriptionID = t.Part.Name, t.Part.ID
 	return true
-}
-
-// Owe makes sure that all the rows of some ids will come. It reports whether they come only after epoch, as when it has had to ask for them.
-func Owe(ctx context.Context, catalog destination.Catalog, epoch uint64, ids []int64) (later bool, _ error) {
-	if len(ids) == 0 {
-		return false, nil
-	}
-	owed, err := catalog.Owed(ctx)
-	if err != nil {
-		return false, err
-	}
-	if wanted := row.Ranges(ids); len(wanted.Subtract(owed)) > 0 {
-		return true, catalog.Rescan(ctx, wanted)
-	}
-	// A puller answers for its latest epoch, of which this process may not have heard.
-	if err := catalog.Confirm(ctx); err != nil {
-		return false, err
-	}
-	latest, err := catalog.Epoch()
-	return latest > epoch, err
 }

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -65,9 +66,6 @@ type Catalog struct {
 	TakenUnscanned func(context.Context) (keys.Set, error)
 	// Epoch returns the subscription's, which the part's stream may have yet to begin. It fails if Session is no longer the owner.
 	Epoch func() (uint64, error)
-	// Owed asks a puller for the keys whose rows are all still to come. It is for the leading part of shared tables,
-	// and has none unless the others are waiting for that one.
-	Owed func(context.Context) (keys.Set, error)
 	// NoteAllSeen says that the destination has had every row that its readers hold, whatever Scope.UnseenRemedy supposes.
 	NoteAllSeen func(context.Context) error
 	// Rescan begins an epoch in which some keys are cleared, and their rows come again.
@@ -76,6 +74,8 @@ type Catalog struct {
 	Knows func(ctx context.Context, name string, id uint64) (bool, error)
 	// Delivers asks etcd whether this cluster has a subscription, with a sink. That may be paused or stopped.
 	Delivers func(ctx context.Context, name string, id uint64) (bool, error)
+	// ClaimedElsewhere asks the ledger whether another cluster of this store has a subscription.
+	ClaimedElsewhere func(ctx context.Context, name string, id uint64) (bool, error)
 	// Vouch must be asked before a Committer replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
@@ -101,12 +101,38 @@ type Scope struct {
 	Followed, Others keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
-	// WithholdsRows says that rules leave out some rows, and NewlyWithholds that new rules may take rows or values from the copy.
-	WithholdsRows, NewlyWithholds bool
+	// WithholdsRows says that rules leave out some rows.
+	WithholdsRows bool
+	Start
 	// UnseenRemedy is set if the readers may hold rows that the destination has never had, and says what the operator can do.
 	UnseenRemedy string
 	// Epoch is as Catalog.Epoch.
 	Epoch uint64
+}
+
+// Start is what the stream that is being read means for a copy of tables, as of its last list.
+// The catalog may know of a later epoch, and of another position, and neither says what this stream brings.
+type Start struct {
+	// Owed has the keys whose rows were all to come. Only the first part has any, and of several only while the others wait for it.
+	Owed keys.Set
+	// Changed has the tables of which new rules send other columns or rows.
+	Changed keys.Set
+	// Narrowed has those from which new rules take columns or rows. Only they lose their rows before a reload has replaced them.
+	Narrowed keys.Set
+}
+
+// Secure must succeed before a list takes away rows that the copy is to have again. It does if this stream brings all of those.
+// Otherwise it asks for them, and ends the turn.
+func (p Part) Secure(ctx context.Context, set keys.Set) error {
+	if len(set.Subtract(p.Scope().Owed)) == 0 {
+		return nil
+	}
+	return p.Renew(ctx, set)
+}
+
+// Renew asks for the rows of some keys in a new epoch. It ends the turn, so that nothing is written or deleted before that epoch.
+func (p Part) Renew(ctx context.Context, set keys.Set) error {
+	return cmp.Or(p.Rescan(ctx, set), ErrChanged)
 }
 
 // ErrChanged ends an owner's turn, so that the next begins in the subscription's epoch.
@@ -124,8 +150,8 @@ func (p Part) CheckEpoch(epoch uint64) error {
 	return err
 }
 
-// CheckOwnerIsGone fails if a table's owner is a living subscription: one of this cluster's, or another's that is
-// writing. One that this cluster has deleted may be slow to hang up, and does not count.
+// CheckOwnerIsGone fails until the owner of a table has released its claim. One that is paused, late or moved has not.
+// The ledger lacks another store's claims, so writing says that such an owner may be alive. One that this cluster has deleted may be slow to hang up.
 func (c Catalog) CheckOwnerIsGone(ctx context.Context, owner Source, writing bool, table, remedy string) error {
 	switch delivers, err := c.Delivers(ctx, owner.Name, owner.ID); {
 	case err != nil:
@@ -133,8 +159,20 @@ func (c Catalog) CheckOwnerIsGone(ctx context.Context, owner Source, writing boo
 	case delivers:
 		return Permanentf("%s belongs to the subscription %.128q, which still exists; %s", table, owner.Name, remedy)
 	}
+	switch claimed, err := c.ClaimedElsewhere(ctx, owner.Name, owner.ID); {
+	case err != nil:
+		return err
+	case claimed:
+		return Permanentf("%s belongs to the subscription %.128q, which another cluster has; delete it there, or if that cluster is gone, "+
+			"create one of that name here with --claim and delete that; or %s", table, owner.Name, remedy)
+	}
 	if known, err := c.Knows(ctx, owner.Name, owner.ID); err != nil || known || !writing {
 		return err
 	}
 	return Permanentf("%s belongs to the subscription %.128q, for which another cluster is writing; %s", table, owner.Name, remedy)
+}
+
+// CheckPlaceIsFree is CheckOwnerIsGone for a destination that has one owner, and has refused any other store.
+func (c Catalog) CheckPlaceIsFree(ctx context.Context, owner Source) error {
+	return c.CheckOwnerIsGone(ctx, owner, false, "the destination", "add the tables to that one, or choose another place")
 }

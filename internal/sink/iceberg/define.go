@@ -5,14 +5,13 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // A table follows what Iceberg can say in its metadata. For anything else it lacks its rows: a rename, a column that is added with a
-// value, a list that differs from the state. Readers keep its last snapshot meanwhile. The flush that stores the flag asks for a rescan,
+// value, a list that differs from the state. Readers keep its last snapshot meanwhile. The flush that stores the flag then asks for a rescan,
 // which begins an epoch. The list of that epoch takes the flag and the old rows away, and the position then says what is owed.
 
 // Passes implements destination.Passer, so that a schema change costs no commit.
@@ -100,48 +99,46 @@ var everything = keys.Set{keys.Everything}
 
 // matchList makes the tables match those with which a stream begins, whatever has happened since the state was stored.
 func (w *writer) matchList(listed []*fairfeedv1.Table) error {
+	known, scope := w.allTables(), w.part.Scope()
+	stale := w.findStale(listed)
+	if err := w.part.Secure(w.ctx, stale); err != nil {
+		return err
+	}
 	clear(w.byID)
-	known := w.allTables()
 	for _, t := range known {
 		t.definition = nil
 	}
-	var refills []int64
 	for _, definition := range listed {
-		// No change has said what became of the rows that differ, and the files may hold a column that is now withheld.
-		differs := !w.part.Scope().Skipped
-		if t := w.tables[nameOf(definition.Database, definition.Name)]; t != nil {
-			next, _ := t.layout.evolve(definition)
-			differs = t.Lacking || !slices.Equal(t.IDs, schema.PhysicalIDs(definition)) || !slices.Equal(next.Fields, t.layout.Fields)
-		}
-		var voided keys.Set
-		if differs {
-			voided, refills = everything, append(refills, schema.PhysicalIDs(definition)...)
-		}
-		t, _, err := w.define(definition, voided)
+		t, _, err := w.define(definition, stale)
 		if err != nil {
 			return err
 		}
-		t.Lacking = false
-	}
-	if err := w.owe(refills); err != nil {
-		return err
+		t.Lacking, t.Narrowed = false, t.Narrowed || slices.ContainsFunc(row.Ranges(t.IDs), scope.Narrowed.Overlaps)
 	}
 	w.state.AheadTS = max(w.state.AheadTS, w.state.ResumeTS)
 	return w.dropUndefined(known)
 }
 
-// owe fails unless all the rows of some ids are still to come. Within an epoch, the stream may be past what the catalog knows of.
-func (w *writer) owe(ids []int64) (err error) {
-	asked := len(ids) > 0 && w.state.holdings().Epoch() == w.epoch
-	if asked {
-		err = w.part.Rescan(w.ctx, row.Ranges(ids))
-	} else {
-		asked, err = addressed.Owe(w.ctx, w.part.Catalog, w.epoch, ids)
+// findStale returns the keys of the listed tables that differ from the state.
+// No change has said what became of their rows, and their files may hold a column that is now withheld.
+func (w *writer) findStale(listed []*fairfeedv1.Table) keys.Set {
+	var held, stale []int64
+	for _, t := range w.tables {
+		held = append(held, t.IDs...)
 	}
-	if err == nil && asked {
-		return destination.ErrChanged
+	heldKeys := row.Ranges(held)
+	for _, definition := range listed {
+		ids := schema.PhysicalIDs(definition)
+		differs := !w.part.Scope().Skipped || slices.ContainsFunc(row.Ranges(ids), heldKeys.Overlaps)
+		if t := w.tables[nameOf(definition.Database, definition.Name)]; t != nil {
+			next, _ := t.layout.evolve(definition)
+			differs = t.Lacking || !slices.Equal(t.IDs, ids) || !slices.Equal(next.Fields, t.layout.Fields)
+		}
+		if differs {
+			stale = append(stale, ids...)
+		}
 	}
-	return err
+	return row.Ranges(stale)
 }
 
 // ClearTables implements destination.TableWriter.

@@ -29,26 +29,26 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		w.adoptJob(t)
 		isLoaded := len(row.Ranges(t.IDs).Intersect(owed)) == 0
 		// Rows and values that new rules withhold must not wait for the reload.
-		isShown := caughtUp && t.definition != nil && !t.Lacking && (isLoaded || w.part.Scope().NewlyWithholds)
+		isShown := caughtUp && t.definition != nil && !t.Lacking && (isLoaded || t.Narrowed)
+		t.Narrowed = t.Narrowed && !(isShown && isLoaded)
 		// An idle table gets a snapshot only to say that it has become whole.
 		t.isChanged = t.isChanged || len(t.added) > 0 || isShown && (t.Head.ID != t.Published || t.Head.Watermark == 0 && checkpoint.Watermark != 0)
-		if t.isShown, isWhole = isShown, isWhole && !t.Lacking; t.Lacking && t.isUnasked {
+		if t.isShown, isWhole = isShown, isWhole && !t.Lacking; t.Lacking {
 			lacking = append(lacking, t.IDs...)
 		}
-		w.state.Tables, t.isUnasked = append(w.state.Tables, t.entry), false
+		w.state.Tables = append(w.state.Tables, t.entry)
 	}
 	if err := w.each(tables, func(ctx context.Context, t *table) error { return w.writeHead(ctx, t, checkpoint) }); err != nil {
 		return err
 	}
-	if len(lacking) > 0 {
-		if err := w.part.Rescan(w.ctx, row.Ranges(lacking)); err != nil {
-			return err
-		}
-	}
 	if isWhole && caughtUp {
 		w.state.Watermark = reached
 	}
-	if err := w.store(); err != nil || !caughtUp {
+	err := w.store()
+	if err == nil && len(lacking) > 0 && w.part.Scope().Epoch <= w.epoch { // The list of a later epoch would ask.
+		err = w.part.Rescan(w.ctx, row.Ranges(lacking))
+	}
+	if err != nil || !caughtUp {
 		return err
 	}
 	return w.publishAll(tables, checkpoint)

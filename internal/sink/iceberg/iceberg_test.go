@@ -42,7 +42,9 @@ type fixture struct {
 	// failsIn counts down the writes and removals. The one that takes it to 0 fails, after its effect if failsAfter is set.
 	failsIn    atomic.Int64
 	failsAfter atomic.Bool
-	rescans    []keys.Set
+	// owed is what the next stream brings.
+	owed    keys.Set
+	rescans []keys.Set
 }
 
 var errPlanted = errors.New("the call was made to fail")
@@ -82,7 +84,7 @@ func parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 func newFixture(t testing.TB, params string) *fixture {
 	f := &fixture{
 		TB: t, config: sinktest.Parse(t, parse, "file:lake?"+params).(*config), env: sinktest.Environment(t, nil),
-		tables: []*fairfeedv1.Table{sinktest.Table(1, "a"), sinktest.Table(2, "b")},
+		tables: []*fairfeedv1.Table{sinktest.Table(1, "a"), sinktest.Table(2, "b")}, owed: everything,
 	}
 	connect := f.connectPlace
 	f.connectPlace = func(env destination.Environment) (files.Place, error) {
@@ -95,7 +97,7 @@ func newFixture(t testing.TB, params string) *fixture {
 func (f *fixture) tryOpen() (*writer, error) {
 	part := sinktest.Part(1)
 	part.Memory = budget.New(1 << 30)
-	part.Owed = func(context.Context) (keys.Set, error) { return everything, nil }
+	sinktest.Owe(&part, func() keys.Set { return f.owed })
 	part.Rescan = func(_ context.Context, set keys.Set) error {
 		f.rescans = append(f.rescans, set)
 		return nil
@@ -297,9 +299,9 @@ func TestAnEpochBeforeTheRescansShowsNoEmptiedTable(t *testing.T) {
 	swapped := []*fairfeedv1.Table{sinktest.Table(1, "b"), sinktest.Table(2, "a")}
 	changes := []*fairfeedv1.TableChange{{Before: f.tables[0], After: swapped[0]}, {Before: f.tables[1], After: swapped[1]}}
 	must(t, w.Define(destination.Schema{TS: 3, Changes: changes}), w.Flush(at(3)))
-	w.part.Epoch = func() (uint64, error) { return 3, nil }
+	f.owed = nil
 	w.Begin(2)
-	if err := w.Define(sinktest.Listing(swapped...)); len(f.rescans) != 1 || !errors.Is(err, destination.ErrChanged) {
+	if err := w.Define(sinktest.Listing(swapped...)); len(f.rescans) != 2 || !errors.Is(err, destination.ErrChanged) {
 		t.Fatalf("after %d rescans, an epoch that owes no rows begins with %v", len(f.rescans), err)
 	}
 	if shown := f.shown(w, "a"); shown != "map[1:of a]" {
@@ -359,6 +361,7 @@ func TestATableThatLosesItsFilesIsFilledAgain(t *testing.T) {
 		for _, name := range names {
 			must(t, os.RemoveAll(name))
 		}
+		f.owed = nil
 		if _, err := f.tryOpen(); !errors.Is(err, destination.ErrChanged) || len(f.rescans) != 1 || f.rescans[0].Contains(string(sinktest.Row(2, 1, "", 1).Key)) {
 			t.Errorf("without %s it gives %v, and asks for %v", lost, err, f.rescans)
 		}

@@ -45,8 +45,10 @@ type entry struct {
 	Compacted version `json:"compacted,omitzero"`
 	// Published is the id of the snapshot that the catalog is known to have shown last, or 0 if any may be replaced.
 	Published int64 `json:"published,string"`
-	// Lacking says that all its rows must come again. It is stored only once they have been asked for.
+	// Lacking says that all its rows must come again. It stays until a stream owes them.
 	Lacking bool `json:"lacking,omitempty"`
+	// Narrowed says that its last whole snapshot has what new rules withhold, so that readers get it as it loads.
+	Narrowed bool `json:"narrowed,omitempty"`
 }
 
 // version is a manifest list, and the snapshot that it may become.

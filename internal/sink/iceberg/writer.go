@@ -19,19 +19,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/files"
 )
 
-const (
-	// So many tables are committed side by side, and so many small windows written.
-	concurrentTables = 16
-	// recent is how old the state of another cluster's sink may be, and show that it is still writing.
-	recent = 2 * time.Minute
-)
+// So many tables are committed side by side, and so many small windows written.
+const concurrentTables = 16
 
 // writer is a destination.TableWriter and a destination.Reloader.
 type writer struct {
@@ -78,8 +73,6 @@ type table struct {
 	isChanged, isShown, isSettled bool
 	// inherited is the head that the last owner stored, and may yet publish.
 	inherited int64
-	// isUnasked says that Lacking is new.
-	isUnasked bool
 	// The versions up to the sequence number reshapedAfter have other columns than layout.
 	reshapedAfter int64
 
@@ -89,7 +82,7 @@ type table struct {
 }
 
 func (t *table) hasFiles() bool { return len(t.manifests)+len(t.added) > 0 }
-func (t *table) lack()          { t.Lacking, t.isUnasked, t.isShown = true, true, false }
+func (t *table) lack()          { t.Lacking, t.isShown = true, false }
 
 func (t *table) deleteFiles() int {
 	return len(withContent(filesOf(t.manifests), contentKeys))
@@ -143,9 +136,8 @@ func (w *writer) claim(storeID uint64) (err error) {
 		return err
 	}
 	if former := w.state; former.SubscriptionID != w.part.ID {
-		owner, writing := destination.Source{Name: former.Subscription, ID: former.SubscriptionID}, time.Since(tso.Time(former.ResumeTS)) < recent
 		if w.number > 0 {
-			err = w.part.CheckOwnerIsGone(w.ctx, owner, writing, "the destination", "add the tables to that one, or choose another place")
+			err = w.part.CheckPlaceIsFree(w.ctx, destination.Source{Name: former.Subscription, ID: former.SubscriptionID})
 		}
 		w.state = state{Format: stateFormat, StoreID: storeID, Subscription: w.part.Name, SubscriptionID: w.part.ID, Sequence: former.Sequence}
 		// A successor of another name leaves the tables that it does not follow.

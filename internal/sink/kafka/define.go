@@ -70,6 +70,9 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		if err := w.checkChanged(s.Changes, defined); err != nil {
 			return err
 		}
+		if err := w.checkWritable(defined); err != nil {
+			return err
+		}
 		if err := w.vacate(w.tables.Vacated(step, w.register.tables), defined); err != nil {
 			return err
 		}
@@ -98,6 +101,38 @@ func (w *tableWriter) checkChanged(changes []*fairfeedv1.TableChange, defined []
 		}
 		if t.partitioning.namesColumns() && !slices.Contains(defined, id) {
 			if err := w.enterSpread(t, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// losingRows returns those of the listed ids whose tables or topics are about to lose rows.
+func (w *tableWriter) losingRows(listed, vacated []int64, owed keys.Set) []int64 {
+	topics, moved := map[string]bool{}, row.Ranges(vacated)
+	for _, id := range vacated {
+		topics[w.register.tables[id].Topic] = true
+	}
+	return slices.DeleteFunc(slices.Clone(listed), func(id int64) bool {
+		_, known := w.register.tables[id]
+		topic := w.tables.ByID[id].topic
+		return !topics[topic] && !moved.Overlaps(row.Range(id)) && !(known && owed.Overlaps(row.Range(id)))
+	})
+}
+
+// checkWritable finds what would keep the rows of some ids from their topics. It comes before any that they replace are deleted.
+func (w *tableWriter) checkWritable(ids []int64) error {
+	if err := w.checkOneTableEach(ids); err != nil {
+		return err
+	}
+	for _, id := range ids {
+		t := w.tables.ByID[id]
+		if err := w.checkHashed(w.register.spreads[t.FullName()], t); err != nil {
+			return err
+		}
+		if w.registry != nil && t.encoder == nil {
+			if err := w.compile(t); err != nil {
 				return err
 			}
 		}
@@ -160,14 +195,14 @@ func (w *tableWriter) matchList(step addressed.Step) error {
 		return err
 	}
 	ids, vacated := step.Defined, w.tables.Vacated(step, w.register.tables)
-	owed, err := w.findOwed()
-	if err != nil {
-		return err
-	}
+	owed := w.part.Scope().Owed
 	if err := w.checkSeen(append(addressed.Within(ids, owed), vacated...)); err != nil {
 		return err
 	}
 	if err := w.owe(w.tables.Refills(vacated, w.register.tables)); err != nil {
+		return err
+	}
+	if err := w.checkWritable(w.losingRows(ids, vacated, owed)); err != nil {
 		return err
 	}
 	if err := w.vacate(vacated, ids); err != nil {
@@ -177,9 +212,6 @@ func (w *tableWriter) matchList(step addressed.Step) error {
 		return err
 	}
 	if err := w.findLost(); err != nil {
-		return err
-	}
-	if owed, err = w.findOwed(); err != nil {
 		return err
 	}
 	w.unscanned = keys.Set{keys.Everything}.Subtract(owed)

@@ -47,7 +47,7 @@ func TestAfterALostRegisterEachRowReachesItsEarlierRecords(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, uri := newFixture(t), "orders?replaced-key=broadcast&"+test.params
-			must(t, f.createTopic("orders", 3, nil), f.openTables(uri).deliverRows(first, 30), f.openTables(uri).deliverRows(test.second, test.rows))
+			must(t, f.createTopic("orders", 3, nil), f.openTables(uri).deliverRows(first, 30), f.openTables(uri, owing(5)).deliverRows(test.second, test.rows))
 			err := f.grow("orders", test.grown)
 			must(t, err, f.deleteTopic(f.register("orders")))
 			w := f.openTables(uri)
@@ -94,6 +94,7 @@ func TestASuccessorTakesATopicOfTheFirstFormatWhoseTableWasTruncated(t *testing.
 	heir := f.openAt(1, "{table}?")
 	heir.part.Knows = func(_ context.Context, _ string, id uint64) (bool, error) { return id == 50, nil }
 	f.writeFirstRegister("protocol=canal-json", 5, "t", "VARCHAR", 50)
+	owing(6)(&heir.part)
 	must(t, heir.list(newDefinition(6, "t")), heir.deliver(edit(6, 1, "", "1=a")))
 	f.expectMessages("t", "INSERT t 1=a")
 }

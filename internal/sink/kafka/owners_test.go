@@ -35,12 +35,23 @@ type debts struct {
 }
 
 func (d *debts) keep(part *destination.Part) {
-	part.Owed = func(context.Context) (keys.Set, error) { return d.owed, nil }
+	sinktest.Owe(part, func() keys.Set { return d.owed })
 	part.Rescan = func(_ context.Context, set keys.Set) error {
 		if d.failure == nil {
 			d.owed = d.owed.Union(set)
 		}
 		return d.failure
+	}
+}
+
+// owing has a part's streams bring the rows of some ids.
+func owing(ids ...int64) func(*destination.Part) { return (&debts{owed: row.Ranges(ids)}).keep }
+
+// endsTurn demands the error of a writer that has asked for rows, and must wait for their epoch.
+func endsTurn(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, destination.ErrChanged) {
+		t.Fatalf("got %v, want the turn to end", err)
 	}
 }
 
@@ -135,16 +146,19 @@ func TestAListOfTablesDeletesRowsOnlyOnceTheyAreOwed(t *testing.T) {
 	f.expectMessages("all", "INSERT t 1=a")
 
 	catalog.failure = nil
+	endsTurn(t, f.openTables("all?", catalog.keep).list(newDefinition(5, "renamed"), newDefinition(6, "u")))
+	f.expectMessages("all", "INSERT t 1=a")
 	w = f.openTables("all?", catalog.keep)
 	must(t, w.list(newDefinition(5, "renamed"), newDefinition(6, "u")))
 	f.expectMessages("all", "INSERT t 1=a", "DELETE t 1=a")
 	catalog.expect(t, 5)
 
-	// A schema change that is repeated brings its own rows.
-	must(t, w.replace(newDefinition(6, "u"), newDefinition(6, "v")), w.list(newDefinition(5, "renamed"), newDefinition(6, "u")))
-	catalog.expect(t, 5)
-	must(t, f.openTables("all?", catalog.keep, withID(9)).list(newDefinition(7, "u")))
-	catalog.expect(t, 5, 7)
+	// Nothing says that the stream will repeat whatever made an entry that is ahead of it.
+	must(t, w.replace(newDefinition(6, "u"), newDefinition(6, "v")))
+	endsTurn(t, w.list(newDefinition(5, "renamed"), newDefinition(6, "u")))
+	catalog.expect(t, 5, 6)
+	endsTurn(t, f.openTables("all?", catalog.keep, withID(9)).list(newDefinition(7, "v")))
+	catalog.expect(t, 5, 6, 7)
 }
 
 func TestATopicForEventsIsRebuiltForCopies(t *testing.T) {
@@ -152,6 +166,7 @@ func TestATopicForEventsIsRebuiltForCopies(t *testing.T) {
 	w := f.openTables("{table}?readers=events")
 	must(t, w.list(newDefinition(5, "t"), newDefinition(6, "u")), w.deliver(edit(5, 1, "", "1=a"), edit(6, 1, "", "1=b")))
 	must(t, w.replace(newDefinition(5, "t"), newDefinition(7, "t")), w.replace(newDefinition(6, "u"), nil))
+	endsTurn(t, f.openTables("{table}?", catalog.keep).list(newDefinition(7, "t")))
 	w = f.openTables("{table}?", catalog.keep)
 	must(t, w.list(newDefinition(7, "t")), w.deliver(edit(7, 1, "", "2=c")), w.list(newDefinition(7, "t")))
 	f.expectMessages("t", "INSERT t 1=a", "DELETE t 1=a", "INSERT t 2=c")
@@ -169,11 +184,13 @@ func TestALostTopicIsFilledOnceOneOfItsTablesIsAskedFor(t *testing.T) {
 			sinktest.Fails(t, w.deliver(), "was deleted; to fill it again")
 			if w = f.openTables("{table}?", catalog.keep); request == "a rescan" {
 				catalog.owed = keys.Set{row.Range(5)}
-				must(t, w.list(tables...))
+				endsTurn(t, w.list(tables...))
 			} else {
-				must(t, w.list(tables...), w.ClearTables(keys.Share{Ranges: keys.Set{row.Range(5)}}, nil, 0))
+				must(t, w.list(tables...))
+				endsTurn(t, w.ClearTables(keys.Share{Ranges: keys.Set{row.Range(5)}}, nil, 0))
 			}
-			must(t, w.deliver(edit(5, 1, "", "1=a")))
+			w = f.openTables("{table}?", catalog.keep)
+			must(t, w.list(tables...), w.deliver(edit(5, 1, "", "1=a")))
 			f.expectMessages("t_", "INSERT t! 1=a")
 			catalog.expect(t, 5, 6)
 		})

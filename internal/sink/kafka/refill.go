@@ -6,25 +6,17 @@ import (
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // owe makes sure that the rows of some ids will come, and that no part writes any before this one has acknowledged a position.
-func (w *tableWriter) owe(ids []int64) (err error) {
-	if !w.eventsOnly {
-		w.deadline.Stop()
-		defer w.deadline.Reset(w.timeout)
-		_, err = addressed.Owe(w.ctx, w.part.Catalog, w.notice.Epoch, ids)
+func (w *tableWriter) owe(ids []int64) error {
+	if w.eventsOnly {
+		return nil
 	}
-	return err
-}
-
-// findOwed may have to wait for TiDB's definitions, which is no fault of the brokers.
-func (w *tableWriter) findOwed() (keys.Set, error) {
-	w.deadline.Stop()
+	w.deadline.Stop() // A slow etcd is no fault of the brokers.
 	defer w.deadline.Reset(w.timeout)
-	return w.part.Owed(w.ctx)
+	return w.part.Secure(w.ctx, row.Ranges(ids))
 }
 
 // rebuildEventTopics is emptyEventTopics for the topics of the listed ids, and for those that this subscription has left.

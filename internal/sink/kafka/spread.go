@@ -118,8 +118,8 @@ func (s spread) after(t *table, topicID string, form func() string) spread {
 // nextSpread returns former once t has the name, or why the sink must not go on.
 func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 	topic := w.register.topics[t.topic]
-	if _, _, found := former.find(t); t.lacked != "" && (!found || former.TopicID != topic.ID) {
-		return former, destination.Permanentf("the URI partitions table %q.%q by %s, which it lacks; update the URI", t.Database, t.Name, t.lacked)
+	if err := w.checkHashed(former, t); err != nil {
+		return former, err
 	}
 	if w.eventsOnly && t.partitioning.Kind != "" {
 		former.Used = false // Its next rows may go anywhere.
@@ -129,6 +129,14 @@ func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 		return next, nil
 	}
 	return next, w.checkSpread(t.FullName(), next, topic)
+}
+
+// checkHashed fails if t lacks a column by which it is to be partitioned, under that name or a former one.
+func (w *tableWriter) checkHashed(former spread, t *table) error {
+	if _, _, found := former.find(t); t.lacked != "" && (!found || former.TopicID != w.register.topics[t.topic].ID) {
+		return destination.Permanentf("the URI partitions table %q.%q by %s, which it lacks; update the URI", t.Database, t.Name, t.lacked)
+	}
+	return nil
 }
 
 func (w *tableWriter) checkSpread(name addressed.Name, s spread, topic topicEntry) error {

@@ -92,12 +92,12 @@ func TestAReplacedKeyStopsTheSinkBeforeItDeletesAnything(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				f := newFixture(t)
 				must(t, f.createTopic("orders", 3, nil))
-				w := f.openTables("orders?")
+				w := f.openTables("orders?", owing(5))
 				must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")))
 				sinktest.Stops(t, step(w, after), "replaced-key=broadcast")
 				f.expectOps("put")
 
-				w = f.openTables("orders?replaced-key=broadcast")
+				w = f.openTables("orders?replaced-key=broadcast", owing(5))
 				must(t, w.list(before), step(w, after))
 				w = f.openTables("orders?") // The topic keeps to that, as an earlier release's does.
 				must(t, w.list(after), w.deliver(edit(after.Id, 2, "", "2=b")))

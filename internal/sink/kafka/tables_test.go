@@ -178,7 +178,7 @@ func TestASuccessorDeletesOnlyTheRowsThatItsTablesDisplace(t *testing.T) {
 	f := newFixture(t)
 	w := f.openTables("all?")
 	must(t, w.list(newDefinition(5, "t"), newDefinition(6, "u")), w.deliver(edit(5, 1, "", "1=a"), edit(6, 1, "", "1=b")))
-	heir := f.openTables("all?tombstones=true", func(part *destination.Part) { part.Name, part.ID = "heir", 9 })
+	heir := f.openTables("all?tombstones=true", owing(7), func(part *destination.Part) { part.Name, part.ID = "heir", 9 })
 	must(t, heir.list(newDefinition(7, "t")), heir.ClearTables(keys.Share{Ranges: keys.Set{keys.Everything}}, nil, 0))
 	f.expectMessages("all", "INSERT t 1=a", "INSERT u 1=b", "DELETE t 1=a", "tombstone  =")
 }

@@ -87,7 +87,7 @@ func TestAReleasedTopicWithNoSnapshotGoesOnAndAsksBeforeItsRowsGo(t *testing.T) 
 		"a partition with old rows": define(&fairfeedv1.TableChange{Before: newDefinition(98, "u"), After: newDefinition(99, "u"), Snapshot: true}),
 		"a removal":                 func(w *tableWriter) error { return w.list() },
 		"a rescan": func(w *tableWriter) error {
-			w.part.Owed = func(context.Context) (keys.Set, error) { return keys.Set{row.Range(r.table)}, nil }
+			sinktest.Owe(&w.part, func() keys.Set { return keys.Set{row.Range(r.table)} })
 			return w.list(table)
 		},
 	} {
@@ -117,7 +117,7 @@ func TestNoScanMakesUpForRowsThatTheStoreNoLongerHas(t *testing.T) {
 			f, table := newFixture(t), test.definition(test.table)
 			test.restore(f)
 			w := test.open(f, "", new(""), test.amend)
-			w.part.Owed = func(context.Context) (keys.Set, error) { return keys.Set{keys.Everything}, nil }
+			sinktest.Owe(&w.part, func() keys.Set { return keys.Set{keys.Everything} })
 			sinktest.Stops(t, w.list(table), "new topics")
 
 			w = test.open(f, "readers=events", new(""), test.amend)

@@ -2,14 +2,9 @@ package keyed
 
 import (
 	"encoding/json"
-	"time"
 
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
-
-// recent is how old the progress of another cluster's sink may be, and show that it is still writing.
-const recent = time.Minute
 
 // claim fences the former owner, and finds out what it has left. A successor keeps the entries of a deleted subscription.
 func (w *Writer) claim(storeID uint64) (err error) {
@@ -17,9 +12,7 @@ func (w *Writer) claim(storeID uint64) (err error) {
 		return err
 	}
 	if w.state.claim != nil && w.owner.SubscriptionID != w.part.ID {
-		former := destination.Source{Name: w.owner.Subscription, ID: w.owner.SubscriptionID}
-		writing := time.Since(tso.Time(w.progress.ResumeTS)) < recent
-		if err := w.part.CheckOwnerIsGone(w.ctx, former, writing, "the destination", "add the tables to that one, or choose another place"); err != nil {
+		if err := w.part.CheckPlaceIsFree(w.ctx, destination.Source{Name: w.owner.Subscription, ID: w.owner.SubscriptionID}); err != nil {
 			return err
 		}
 	}
@@ -34,8 +27,6 @@ func (w *Writer) claim(storeID uint64) (err error) {
 	if w.state, err = load(w.ctx, w.store, storeID); w.progress.SubscriptionID != w.part.ID {
 		w.progress = progress{SubscriptionID: w.part.ID}
 	}
-	for id, entry := range w.entries {
-		w.noteLeftOut(id, entry)
-	}
+	w.progress.Epoch = max(w.progress.Epoch, w.progress.holdings().Epoch())
 	return err
 }

@@ -39,7 +39,7 @@ func (k *keyed) Freeze(ctx context.Context, env destination.Environment, source 
 	}
 	r := &running{Server: k.Server, ctx: ctx, store: store, layouts: map[*fairfeedv1.Table]Layout{}}
 	r.state, err = load(ctx, store, env.StoreID)
-	if p := r.progress; err == nil && (p.SubscriptionID != source.ID || p.ResumeTS < p.AheadTS || len(r.sweeps) > 0 || len(r.Checkpoints()[0].Owed()) > 0) {
+	if p := r.progress; err == nil && (p.SubscriptionID != source.ID || p.ResumeTS < p.AheadTS || len(r.sweeps)+len(r.spoiled) > 0 || len(r.Checkpoints()[0].Owed()) > 0) {
 		err = destination.ErrNotWhole
 	}
 	if err != nil {

@@ -1,7 +1,9 @@
 package keyed
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
@@ -18,6 +20,8 @@ func (w *Writer) newTable(described *addressed.Table) (*table, error) {
 		return nil, destination.Permanentf("table %q.%q: %w", described.Database, described.Name, err)
 	}
 	t := &table{Table: described, Layout: layout, place: layout.Place()}
+	t.reached = cmp.Or(w.reached[t.place], new(atomic.Uint64))
+	w.reached[t.place] = t.reached
 	if w.IsCache() {
 		return t, nil
 	}
@@ -25,14 +29,14 @@ func (w *Writer) newTable(described *addressed.Table) (*table, error) {
 		return nil, destination.Permanentf("tables %q.%q and %q.%q would both be written to %.200q; put {schema} and {table} in the URI, or remove one of them",
 			other.Database, other.Name, t.Database, t.Name, t.place)
 	}
-	w.places[t.place] = t
+	w.places[t.place], w.names[t.FullName()] = t, t
 	return t, nil
 }
 
 // Define stores the entries of the tables before any of their rows, and the sweeps of the rows that go.
 func (w *Writer) Define(s destination.Schema) error {
 	if s.Listed != nil {
-		w.places = map[string]*table{}
+		w.places, w.names = map[string]*table{}, map[addressed.Name]*table{}
 		if beginner, ok := w.store.(Beginner); ok {
 			beginner.Begin(w.version(s.TS))
 		}
@@ -41,6 +45,7 @@ func (w *Writer) Define(s destination.Schema) error {
 		if c.Before != nil {
 			if former := w.tables.ByID[schema.PhysicalIDs(c.Before)[0]]; former != nil {
 				delete(w.places, former.place)
+				delete(w.names, former.FullName())
 			}
 		}
 	}
@@ -51,7 +56,7 @@ func (w *Writer) Define(s destination.Schema) error {
 	if vacated := w.tables.Vacated(step, w.entries); s.Listed != nil {
 		err = w.matchList(step.Defined, vacated)
 	} else {
-		w.followChange(s, step.Defined, vacated)
+		err = w.followChange(s, step.Defined, vacated)
 	}
 	if err != nil {
 		return err
@@ -79,14 +84,16 @@ func (w *Writer) version(ts uint64) destination.Version {
 }
 
 // vacate puts sweeps in the place of some ids' entries. A table of thousands of partitions takes one.
-func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(tableEntry) bool) {
+func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(id int64, e tableEntry) bool) {
 	type group struct {
 		place string
+		name  addressed.Name
 		late  bool
 	}
 	groups := map[group][]int64{}
 	for _, id := range ids {
-		if g := (group{w.entries[id].Place, isLate(w.entries[id])}); !w.tables.Spares(id) {
+		if entry := w.entries[id]; !w.tables.Spares(id) {
+			g := group{entry.Place, entry.Name, isLate(id, entry)}
 			groups[g] = append(groups[g], id)
 		}
 		w.unsavedIDs[id] = true
@@ -94,43 +101,92 @@ func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(tableEntry) bo
 		delete(w.leftOut, id)
 	}
 	for g, ids := range groups {
-		w.addSweep(g.place, row.Ranges(ids), beforeTS, g.late)
+		w.addSweep(g.place, row.Ranges(ids), &sweep{TS: beforeTS, Late: g.late, Awaits: g.name})
 	}
 }
 
-// followChange lets old rows stay only where a scan is to overwrite them.
-func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) {
+// followChange lets old rows stay only where a scan is to replace them.
+func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) error {
+	if err := w.checkNoneAhead(s.TS, vacated); err != nil {
+		return err
+	}
 	w.progress.AheadTS = max(w.progress.AheadTS, s.TS)
-	reloaded := map[string]bool{}
+	reloaded := map[*table]bool{}
 	for _, c := range s.Changes {
 		if c.Snapshot {
-			reloaded[w.tables.ByID[schema.PhysicalIDs(c.After)[0]].place] = true
+			reloaded[w.tables.ByID[schema.PhysicalIDs(c.After)[0]]] = true
 		}
 	}
-	w.vacate(vacated, s.TS, func(e tableEntry) bool { return reloaded[e.Place] })
+	w.vacate(vacated, s.TS, func(_ int64, e tableEntry) bool { return reloaded[w.places[e.Place]] || reloaded[w.names[e.Name]] })
 	if w.IsCache() { // It may have noted that there was no such row.
 		w.sweepAllOf(defined, everything)
 	}
+	return nil
+}
+
+// checkNoneAhead ends the turn if rows have gone ahead of a schema change that moves them, as when that had no diff.
+// No version tells those from the rows that replace them, until there is another epoch.
+func (w *Writer) checkNoneAhead(ts uint64, vacated []int64) error {
+	for _, id := range vacated {
+		place := w.entries[id].Place
+		if reached := w.reached[place]; reached != nil && reached.Load() >= ts && !w.IsCache() {
+			return cmp.Or(w.store.Save(w.ctx, []Entry{{SpoiledPrefix + place, []byte(SpoiledValue)}}), destination.ErrChanged)
+		}
+	}
+	return nil
 }
 
 // matchList makes the copy match the tables with which a stream begins, whatever has happened since the state was saved.
+// What it voids is of earlier epochs, so that no sweep can take a row that replaces another, nor miss one that went ahead.
 func (w *Writer) matchList(listed, vacated []int64) error {
-	isSought := w.progress.Generation != 0 && w.progress.Generation != w.part.Generation
 	if err := w.withdraw(); err != nil {
 		return err
 	}
-	if w.IsCache() && (isSought || w.lacking) { // Nobody knows which changes it has missed.
-		w.sweepAllOf(listed, everything)
+	scope := w.part.Scope()
+	// A table that is new to the state may have rows all the same, which a lost state or a deleted subscription has left.
+	unknown := slices.DeleteFunc(slices.Clone(listed), func(id int64) bool { return !w.lacking && w.entries[id].SubscriptionID == w.part.ID })
+	if w.IsCache() {
+		w.sweepAllOf(w.findPassedBy(listed, slices.Concat(unknown, vacated)), everything)
+	} else if err := w.secure(listed, vacated); err != nil {
+		return err
+	} else {
+		w.sweepAllOf(unknown, scope.Owed)
 	}
-	if !w.IsCache() {
-		if err := w.arrangeRefills(listed, vacated); err != nil {
-			return err
+	w.lacking, w.progress.Generation, w.progress.Epoch = false, w.part.Generation, w.epoch
+	w.progress.AheadTS = max(w.progress.AheadTS, w.progress.ResumeTS)
+	w.raiseSweeps()
+	w.vacate(vacated, 0, func(id int64, e tableEntry) bool {
+		return !scope.Narrowed.Overlaps(row.Range(id)) && (w.places[e.Place] != nil || w.names[e.Name] != nil || w.tables.IsAhead(e.Entry))
+	})
+	for place := range w.spoiled {
+		if w.mended = append(w.mended, place); !w.part.Skips.Any() {
+			w.addSweep(place, everything, &sweep{TS: w.tables.TS, Late: true})
 		}
 	}
-	w.lacking, w.progress.Generation, w.progress.AheadTS = false, w.part.Generation, max(w.progress.AheadTS, w.progress.ResumeTS)
-	w.raiseSweeps()
-	w.vacate(vacated, w.tables.TS+1, func(e tableEntry) bool { return w.places[e.Place] != nil || w.tables.IsAhead(e.Entry) })
+	clear(w.spoiled)
+	clear(w.leftOut) // Those of the tables that another subscription has left withhold nothing.
+	for _, id := range listed {
+		w.noteLeftOut(id, w.entries[id])
+	}
 	return nil
+}
+
+// findPassedBy returns the listed ids of which a cache may have missed changes. Those of moved are new to their places.
+func (w *Writer) findPassedBy(listed, moved []int64) []int64 {
+	if w.progress.Generation != w.part.Generation {
+		return listed
+	}
+	return addressed.Within(listed, row.Ranges(moved).Union(w.part.Scope().Changed))
+}
+
+// secure fails unless this stream brings the rows that the destination lacks or is to lose, in an epoch of which it has none.
+func (w *Writer) secure(listed, vacated []int64) error {
+	lacked := slices.DeleteFunc(slices.Clone(listed), func(id int64) bool { return !w.lacking && !w.spoiled[w.tables.ByID[id].place] })
+	refills := row.Ranges(slices.Concat(lacked, w.tables.Refills(vacated, w.entries)))
+	if voided := slices.Concat(vacated, lacked); w.progress.Epoch == w.epoch && len(voided) > 0 {
+		return w.part.Renew(w.ctx, refills.Union(row.Ranges(voided)))
+	}
+	return w.part.Secure(w.ctx, refills)
 }
 
 // withdraw takes the watermark away if it no longer holds.
@@ -142,27 +198,9 @@ func (w *Writer) withdraw() error {
 	return w.store.Publish(w.ctx, 0, destination.Version{})
 }
 
-// arrangeRefills asks for the rows that the destination lacks. A table that is new to the state may have rows all the same, which
-// a lost state or a deleted subscription has left. If its own rows are all to come, then they come as of the list or later.
-func (w *Writer) arrangeRefills(listed, vacated []int64) error {
-	refills := w.tables.Refills(vacated, w.entries)
-	unknown := slices.DeleteFunc(slices.Clone(listed), func(id int64) bool { return w.entries[id].SubscriptionID == w.part.ID })
-	if w.lacking {
-		refills, unknown = listed, listed
-	}
-	switch asked, err := addressed.Owe(w.ctx, w.part.Catalog, w.epoch, refills); {
-	case err != nil:
-		return err
-	case asked:
-		return destination.ErrChanged
-	case len(unknown) == 0:
-		return nil
-	}
-	owed, err := w.part.Owed(w.ctx)
-	if err == nil {
-		w.sweepAllOf(unknown, owed)
-	}
-	return err
+// meets reports whether there is such a table, and a set has some of its keys.
+func (t *table) meets(set keys.Set) bool {
+	return t != nil && slices.ContainsFunc(t.keys(), set.Overlaps)
 }
 
 func (t *table) keys() keys.Set { return row.Ranges(schema.PhysicalIDs(t.Table.Table)) }
@@ -179,12 +217,12 @@ func (w *Writer) tablesOf(ids []int64) map[*table]bool {
 func (w *Writer) sweepAllOf(ids []int64, within keys.Set) {
 	for t := range w.tablesOf(ids) {
 		if len(t.keys().Subtract(within)) == 0 && !w.part.Skips.Any() {
-			w.addSweep(t.place, everything, w.tables.TS, true)
+			w.addSweep(t.place, everything, &sweep{TS: w.tables.TS, Late: true})
 		}
 	}
 }
 
-// ClearTables has the rows stay until they are overwritten, unless new rules may withhold them.
+// ClearTables has the rows stay until they are overwritten, unless new rules narrow their table.
 func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {
 	bounds := cleared.Bounds()
 	ids := w.tables.Within(bounds)
@@ -195,7 +233,7 @@ func (w *Writer) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) err
 	}
 	for t := range w.tablesOf(ids) {
 		if !w.part.Skips.Any() {
-			w.addSweep(t.place, t.keys().Intersect(bounds), beforeTS, !w.part.Scope().NewlyWithholds)
+			w.addSweep(t.place, t.keys().Intersect(bounds), &sweep{TS: beforeTS, Late: !t.meets(w.part.Scope().Narrowed)})
 		}
 	}
 	return w.saveAndSweep()

@@ -18,6 +18,7 @@ const (
 
 	// A physical id follows tablePrefix, and a place sweepsPrefix.
 	tablePrefix, sweepsPrefix = "table/", "sweeps/"
+	progressEntry             = "progress"
 
 	entriesPerSave = 500
 )
@@ -30,6 +31,8 @@ type state struct {
 	entries  map[int64]tableEntry
 	// sweeps has, by place, those that have yet to be made.
 	sweeps map[string][]*sweep
+	// spoiled has the places whose rows must all be replaced. The next list sees to that.
+	spoiled map[string]bool
 }
 
 type owner struct {
@@ -45,6 +48,8 @@ type progress struct {
 	Generation     uint64 `json:"generation"`
 	Position       []byte `json:"position"`
 	ResumeTS       uint64 `json:"resume_ts,string"`
+	// Epoch is the latest of which the destination may have rows. The position may be of an earlier one.
+	Epoch uint64 `json:"epoch,string,omitempty"`
 	// AheadTS is how far the tables may have come. The copy is not whole until the stream is there too.
 	AheadTS uint64 `json:"ahead_ts,string"`
 	// DeletedTS, unless 0, says that a Forgetful store may have had the deletes of DeletedEpoch up to there.
@@ -64,7 +69,7 @@ type tableEntry struct {
 // load fails for the state of another store, whose tables may have the same names and ids.
 func load(ctx context.Context, store Store, storeID uint64) (state, error) {
 	stored, err := store.Load(ctx)
-	s := state{claim: stored[OwnerEntry], entries: map[int64]tableEntry{}, sweeps: map[string][]*sweep{}}
+	s := state{claim: stored[OwnerEntry], entries: map[int64]tableEntry{}, sweeps: map[string][]*sweep{}, spoiled: map[string]bool{}}
 	switch {
 	case err != nil || s.claim == nil:
 		return s, err
@@ -88,6 +93,9 @@ func (s *state) read(name string, value []byte) error {
 		s.sweeps[place] = slices.DeleteFunc(list, func(s *sweep) bool { return s == nil })
 		return err
 	}
+	if place, found := strings.CutPrefix(name, SpoiledPrefix); found {
+		s.spoiled[place] = true
+	}
 	if digits, found := strings.CutPrefix(name, tablePrefix); found {
 		var entry tableEntry
 		id, err := strconv.ParseInt(digits, 10, 64)
@@ -97,7 +105,7 @@ func (s *state) read(name string, value []byte) error {
 		s.entries[id] = entry
 		return err
 	}
-	if name == ProgressEntry {
+	if name == progressEntry {
 		return json.Unmarshal(value, &s.progress)
 	}
 	return nil
@@ -121,9 +129,13 @@ func (w *Writer) save() error {
 		entry, exists := w.entries[id]
 		entries = append(entries, entryOf(tablePrefix+strconv.FormatInt(id, 10), entry, exists))
 	}
+	for _, place := range w.mended {
+		entries = append(entries, Entry{Name: SpoiledPrefix + place})
+	}
+	w.mended = nil
 	clear(w.unsavedPlaces)
 	clear(w.unsavedIDs)
-	for some := range slices.Chunk(append(entries, entryOf(ProgressEntry, w.progress, true)), entriesPerSave) {
+	for some := range slices.Chunk(append(entries, entryOf(progressEntry, w.progress, true)), entriesPerSave) {
 		if err := w.store.Save(w.ctx, some); err != nil {
 			return err
 		}

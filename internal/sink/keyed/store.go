@@ -88,8 +88,11 @@ type Forgetful interface {
 const (
 	// OwnerEntry names the entry that Claim sets.
 	OwnerEntry = "owner"
-	// ProgressEntry is the one that Load leaves out if the store knows that it has lost rows. It is then filled again.
-	ProgressEntry = "progress"
+	// SpoiledPrefix and a place name an entry that says that the place has lost rows, or has wrong ones. Load adds one for each
+	// such place that the store finds, and Claim keeps it. The place is then filled again, and swept.
+	SpoiledPrefix = "spoiled/"
+	// SpoiledValue is the value of such an entry.
+	SpoiledValue = "true"
 )
 
 // Entry is a piece of the driver's state. Its name is text. A nil Value removes it.

@@ -7,6 +7,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -21,8 +22,9 @@ type sweep struct {
 	Ranges []*fairfeedv1.KeyRange `json:"ranges"`
 	Epoch  uint64                 `json:"epoch,string"`
 	TS     uint64                 `json:"before_ts,string"`
-	// Late says that it waits until its place's table is owed no rows.
-	Late bool `json:"late,omitempty"`
+	// Late says that it waits until no rows are owed to the table that has its place, nor to the one that has the name Awaits.
+	Late   bool           `json:"late,omitempty"`
+	Awaits addressed.Name `json:"awaits,omitzero"`
 }
 
 func (s *sweep) keys() keys.Set { return keys.SetFromProto(s.Ranges) }
@@ -43,8 +45,8 @@ type sweeping struct {
 }
 
 // addSweep keeps the list short, although a stream repeats its clears whenever it begins.
-func (w *Writer) addSweep(place string, set keys.Set, beforeTS uint64, late bool) {
-	added := &sweep{Ranges: set.Proto(), Epoch: w.epoch, TS: beforeTS, Late: late && !w.IsCache()}
+func (w *Writer) addSweep(place string, set keys.Set, added *sweep) {
+	added.Ranges, added.Epoch, added.Late = set.Proto(), w.epoch, added.Late && !w.IsCache()
 	// A cache has no versions, so a sweep that is under way may already have passed what this one is for.
 	if w.IsCache() || !slices.ContainsFunc(w.sweeps[place], func(s *sweep) bool { return s.covers(added) }) {
 		w.sweeps[place], w.unsavedPlaces[place] = append(slices.DeleteFunc(w.sweeps[place], added.covers), added), true
@@ -55,8 +57,8 @@ func (w *Writer) addSweep(place string, set keys.Set, beforeTS uint64, late bool
 func (w *Writer) raiseSweeps() {
 	for place, list := range w.sweeps {
 		for _, s := range slices.Clone(list) {
-			if t := w.places[place]; s.Epoch < w.epoch && (t == nil || len(t.keys().Intersect(s.keys())) == 0) {
-				w.addSweep(place, s.keys(), w.tables.TS+1, s.Late)
+			if s.Epoch < w.epoch && !w.places[place].meets(s.keys()) {
+				w.addSweep(place, s.keys(), &sweep{Late: s.Late, Awaits: s.Awaits})
 			}
 		}
 	}
@@ -94,8 +96,7 @@ func (w *Writer) sweep(checkpoint destination.Checkpoint, caughtUp bool) error {
 	owed, patience := checkpoint.Owed(), time.After(sweepPatience)
 	for {
 		w.startSweeps(func(s *sweep, place string) bool {
-			t := w.places[place]
-			return !s.Late || caughtUp && (t == nil || len(t.keys().Intersect(owed)) == 0)
+			return !s.Late || caughtUp && !w.places[place].meets(owed) && !w.names[s.Awaits].meets(owed)
 		})
 		current := w.sweeping
 		if current == nil {

@@ -102,6 +102,9 @@ func (w *worker) add(c *change.Change) error {
 	if err != nil {
 		return err
 	}
+	for seen := t.reached.Load(); seen < c.CommitTS && !t.reached.CompareAndSwap(seen, c.CommitTS); {
+		seen = t.reached.Load()
+	}
 	op := Op{Place: t.place, Layout: t.Layout, StoreKey: c.Key, Version: w.version(c.CommitTS)}
 	former := w.keyOf(t, c, previous)
 	if op.Key = w.keyOf(t, c, values); op.Key != nil && w.sends != onlyDeletes {

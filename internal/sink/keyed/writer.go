@@ -32,7 +32,9 @@ type Writer struct {
 	state
 	unsavedIDs    map[int64]bool
 	unsavedPlaces map[string]bool
-	// leftOut has the ids whose entries lack some change. anyLeftOut says that there may be some.
+	// mended has the places that are stored as spoiled, and no longer are.
+	mended []string
+	// leftOut has the present ids whose entries lack some change. anyLeftOut says that there may be some.
 	leftOut    map[int64]bool
 	anyLeftOut atomic.Bool
 
@@ -40,6 +42,10 @@ type Writer struct {
 	tables addressed.Tables[*table, tableEntry]
 	// places has the present table of each, unless the store is a cache.
 	places map[string]*table
+	// names has the same tables.
+	names map[addressed.Name]*table
+	// reached has, by place, the highest commit timestamp of this stream's rows.
+	reached map[string]*atomic.Uint64
 	// lacking says that the destination has lost something, and that the reload is yet to be arranged.
 	lacking bool
 	// watermark is the last that this writer has published, and withdrawn says that the last owner's no longer holds.
@@ -52,7 +58,8 @@ type Writer struct {
 type table struct {
 	*addressed.Table
 	Layout
-	place string
+	place   string
+	reached *atomic.Uint64
 }
 
 func (k *keyed) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
@@ -100,7 +107,7 @@ func (w *Writer) Reload() { w.lacking, w.progress.Position, w.progress.DeletedTS
 // Begin implements destination.Writer. A seek takes keys back, and a change adds some, so a watermark holds only within its epoch.
 func (w *Writer) Begin(epoch uint64) {
 	w.withdrawn = w.withdrawn || epoch != w.progress.holdings().Epoch()
-	w.epoch = epoch
+	w.epoch, w.reached = epoch, map[string]*atomic.Uint64{}
 	w.held.piles.Drop() // The stream repeats what its position lacks.
 }
 

@@ -74,7 +74,7 @@ func isMissing(err error) bool {
 
 func (s *store) statePath() string { return stateIndex + "/_doc/" + url.PathEscape(s.pattern) }
 
-// Load leaves out the progress if an index has been deleted or replaced, so that the driver fills the indexes again.
+// Load marks each index that has been deleted or replaced, so that the driver fills it again.
 func (s *store) Load(ctx context.Context) (map[string][]byte, error) {
 	var stored struct {
 		revision
@@ -96,7 +96,7 @@ func (s *store) Load(ctx context.Context) (map[string][]byte, error) {
 	for _, place := range lost {
 		s.state.Watermark = 0
 		delete(s.state.Indexes, place)
-		delete(s.state.Entries, keyed.ProgressEntry)
+		s.state.Entries[keyed.SpoiledPrefix+place] = keyed.SpoiledValue
 	}
 	for place := range s.state.Indexes {
 		s.unrefreshed[place] = true

@@ -260,6 +260,11 @@ func (r *Rules) Agree(former *Rules, table *fairfeedv1.Table) bool {
 	return ours.reveals(theirs) == "" && theirs.reveals(ours) == ""
 }
 
+// Hides reports whether former rules gave table a column or a row that r does not.
+func (r *Rules) Hides(former *Rules, table *fairfeedv1.Table) bool {
+	return former.of(table).reveals(r.of(table)) != ""
+}
+
 // Merge returns rules for columns or rows, with those of given in the place of the ones that have the same tables.
 // One with nothing after its colon only removes those. An empty one removes all, and so does an empty list.
 func Merge(rules, given []string) (merged []string) {

@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The owner of a sink's first part.
+// The owner of one of a sink's parts.
 type Leader struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Subscription   string                 `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -94,8 +94,10 @@ func (x *Leader) GetPart() uint32 {
 }
 
 type FindOwedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        *Leader                `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leader *Leader                `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Where its stream begins. Empty for the acknowledged position.
+	Position      []byte `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,9 +139,22 @@ func (x *FindOwedRequest) GetLeader() *Leader {
 	return nil
 }
 
+func (x *FindOwedRequest) GetPosition() []byte {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 type FindOwedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owed          []*v1.KeyRange         `protobuf:"bytes,1,rep,name=owed,proto3" json:"owed,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys whose rows are all still to come. Only the first part is told, and of several parts only while the others wait for it.
+	Owed []*v1.KeyRange `protobuf:"bytes,1,rep,name=owed,proto3" json:"owed,omitempty"`
+	// The tables of which new rules send other columns or rows, and those from which they take some.
+	Changed  []*v1.KeyRange `protobuf:"bytes,2,rep,name=changed,proto3" json:"changed,omitempty"`
+	Narrowed []*v1.KeyRange `protobuf:"bytes,3,rep,name=narrowed,proto3" json:"narrowed,omitempty"`
+	// The epoch for which all this holds.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +194,27 @@ func (x *FindOwedResponse) GetOwed() []*v1.KeyRange {
 		return x.Owed
 	}
 	return nil
+}
+
+func (x *FindOwedResponse) GetChanged() []*v1.KeyRange {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *FindOwedResponse) GetNarrowed() []*v1.KeyRange {
+	if x != nil {
+		return x.Narrowed
+	}
+	return nil
+}
+
+func (x *FindOwedResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type CompareCopyRequest struct {
@@ -535,11 +571,15 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x04R\x0esubscriptionId\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x12\n" +
-	"\x04part\x18\x04 \x01(\rR\x04part\"C\n" +
+	"\x04part\x18\x04 \x01(\rR\x04part\"_\n" +
 	"\x0fFindOwedRequest\x120\n" +
-	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\"=\n" +
+	"\x06leader\x18\x01 \x01(\v2\x18.fairfeed.peer.v1.LeaderR\x06leader\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\fR\bposition\"\xb7\x01\n" +
 	"\x10FindOwedResponse\x12)\n" +
-	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\"\x97\x01\n" +
+	"\x04owed\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x04owed\x12/\n" +
+	"\achanged\x18\x02 \x03(\v2\x15.fairfeed.v1.KeyRangeR\achanged\x121\n" +
+	"\bnarrowed\x18\x03 \x03(\v2\x15.fairfeed.v1.KeyRangeR\bnarrowed\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x97\x01\n" +
 	"\x12CompareCopyRequest\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\tR\fsubscription\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -602,19 +642,21 @@ var file_fairfeed_peer_v1_sinks_proto_goTypes = []any{
 var file_fairfeed_peer_v1_sinks_proto_depIdxs = []int32{
 	0, // 0: fairfeed.peer.v1.FindOwedRequest.leader:type_name -> fairfeed.peer.v1.Leader
 	8, // 1: fairfeed.peer.v1.FindOwedResponse.owed:type_name -> fairfeed.v1.KeyRange
-	6, // 2: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
-	4, // 3: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
-	3, // 4: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
-	1, // 5: fairfeed.peer.v1.SinkTables.FindOwed:input_type -> fairfeed.peer.v1.FindOwedRequest
-	7, // 6: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
-	5, // 7: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
-	9, // 8: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
-	2, // 9: fairfeed.peer.v1.SinkTables.FindOwed:output_type -> fairfeed.peer.v1.FindOwedResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 2: fairfeed.peer.v1.FindOwedResponse.changed:type_name -> fairfeed.v1.KeyRange
+	8, // 3: fairfeed.peer.v1.FindOwedResponse.narrowed:type_name -> fairfeed.v1.KeyRange
+	6, // 4: fairfeed.peer.v1.Sinks.CheckSink:input_type -> fairfeed.peer.v1.CheckSinkRequest
+	4, // 5: fairfeed.peer.v1.Sinks.CheckClear:input_type -> fairfeed.peer.v1.CheckClearRequest
+	3, // 6: fairfeed.peer.v1.Sinks.CompareCopy:input_type -> fairfeed.peer.v1.CompareCopyRequest
+	1, // 7: fairfeed.peer.v1.SinkTables.FindOwed:input_type -> fairfeed.peer.v1.FindOwedRequest
+	7, // 8: fairfeed.peer.v1.Sinks.CheckSink:output_type -> fairfeed.peer.v1.CheckSinkResponse
+	5, // 9: fairfeed.peer.v1.Sinks.CheckClear:output_type -> fairfeed.peer.v1.CheckClearResponse
+	9, // 10: fairfeed.peer.v1.Sinks.CompareCopy:output_type -> fairfeed.v1.Verification
+	2, // 11: fairfeed.peer.v1.SinkTables.FindOwed:output_type -> fairfeed.peer.v1.FindOwedResponse
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_peer_v1_sinks_proto_init() }

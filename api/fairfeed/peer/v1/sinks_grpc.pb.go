@@ -219,7 +219,7 @@ const (
 //
 // Only pullers serve this, since it needs TiDB's definitions.
 type SinkTablesClient interface {
-	// Finds the keys whose rows are all still to come.
+	// Finds what a stream owes its copy as it begins.
 	FindOwed(ctx context.Context, in *FindOwedRequest, opts ...grpc.CallOption) (*FindOwedResponse, error)
 }
 
@@ -247,7 +247,7 @@ func (c *sinkTablesClient) FindOwed(ctx context.Context, in *FindOwedRequest, op
 //
 // Only pullers serve this, since it needs TiDB's definitions.
 type SinkTablesServer interface {
-	// Finds the keys whose rows are all still to come.
+	// Finds what a stream owes its copy as it begins.
 	FindOwed(context.Context, *FindOwedRequest) (*FindOwedResponse, error)
 	mustEmbedUnimplementedSinkTablesServer()
 }

@@ -289,6 +289,9 @@ func (change Change) head(e subscription.Standing, shape *subscription.Shape, ed
 	if change.applyTo(head.Spec); change.List != nil {
 		head.AllowList, head.Lineage = change.List, nil
 	}
+	if change.mayNarrow() && head.Spec.Sink != "" { // It must drop what it holds or retries.
+		e.RestartSink(head)
+	}
 	if edit.Divided {
 		head.Spec.Parts = uint32(len(shape.Parts))
 		head.Sessions = slices.Repeat([]uint64{subscription.NextSession(slices.Max(head.Sessions), e.ID)}, len(shape.Parts))

@@ -110,11 +110,14 @@ func (change Change) brings(sub *subscription.Subscription) fairfeedv1.Edit_Brin
 	return fairfeedv1.Edit_BRINGS_NONE
 }
 
+func (change Change) mayNarrow() bool {
+	return change.Tables != nil || change.Columns != nil || change.Where != nil || subscription.HasRemovedTables(nil, change.AddTables)
+}
+
 // MustBeHeard reports whether a stream that has yet to hear of the change would send what it must not, or pass changes that no scan makes up for.
 func (change Change) MustBeHeard(changed *subscription.Subscription) bool {
 	if change.OfRules() {
-		return change.Tables != nil || change.Columns != nil || change.Where != nil || change.setsPermissions() ||
-			subscription.HasRemovedTables(nil, change.AddTables) || change.brings(changed) != fairfeedv1.Edit_BRINGS_ALL
+		return change.mayNarrow() || change.setsPermissions() || change.brings(changed) != fairfeedv1.Edit_BRINGS_ALL
 	}
 	return len(change.Remove) > 0 || change.ChangesOnly && len(change.Add) > 0 || len(change.Add.Intersect(changed.ChangesOnlyKeys())) > 0
 }

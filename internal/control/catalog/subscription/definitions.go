@@ -45,6 +45,8 @@ type Difference struct {
 	Added, Removed keys.Set
 	// It has other columns or rows of Changed, and finds those of Rekeyed under other keys.
 	Changed, Rekeyed keys.Set
+	// It has rows or values of Narrowed that the new rules withhold.
+	Narrowed keys.Set
 }
 
 // OwedByRules returns what the changes of rules after an edition ask of a position at ts: rows, and clears that bring none.

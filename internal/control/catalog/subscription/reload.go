@@ -1,14 +1,24 @@
 package subscription
 
 import (
+	"context"
+
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// NewlyWithholds reports whether a change of rules that a part has yet to acknowledge may take rows or values from its copy.
-func (s *Subscription) NewlyWithholds(acked PartProgress) bool {
-	took, _ := s.RulesSince(acked.Edition)
-	return took
+// Reshaped returns the tables of which the rules that a stream has yet to hear of send other columns or rows,
+// and those from which they take some.
+func (s *Subscription) Reshaped(ctx context.Context, tables Definitions, start Resumption) (changed, narrowed keys.Set, _ error) {
+	_, ofRules := s.Shape.Editions.SplitTables(start.Edition)
+	for _, edit := range ofRules {
+		difference, err := tables.Compare(ctx, s, edit.FormerRules, start.At.TS)
+		if err != nil {
+			return nil, nil, err
+		}
+		changed, narrowed = changed.Union(difference.Changed), narrowed.Union(difference.Narrowed)
+	}
+	return changed, narrowed, nil
 }
 
 // Unswept returns the keys that a stream from start owes, and that a sink's last owner may have been about to clear
