@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -33,6 +36,23 @@ var errEnough = errors.New("enough has been read")
 // compare proves, shard by shard, that the rows as of r.from and the recorded changes make the rows as of r.to.
 func (p *proof) compare(r *record) {
 	p.Progress("comparing two snapshots with the changes between them")
+	var altered keys.Set
+	total, err := p.compareAll(r, nil)
+	if err == nil && total.differences() > 0 {
+		// A DDL may rewrite rows with no change in the feed. Pullers then scan its table again.
+		if altered, err = p.alteredKeys(r); len(altered) > 0 {
+			total, err = p.compareAll(r, altered)
+		}
+	}
+	if err != nil {
+		p.failRead("snapshots", err)
+		return
+	}
+	p.reportComparison(total, r, len(altered) > 0)
+}
+
+// compareAll leaves out the keys of without.
+func (p *proof) compareAll(r *record, without keys.Set) (tally, error) {
 	order := make([]int, len(r.shards))
 	for i := range order {
 		order[i] = i
@@ -50,33 +70,44 @@ func (p *proof) compare(r *record) {
 	budget.Store(p.CompareBytes)
 	for _, i := range order {
 		group.Go(func() error {
-			t, err := reading.compareShard(r, i, p.CompareBytes/int64(min(len(order), fewestShards)), &budget)
+			t, err := reading.compareShard(r, i, without, p.CompareBytes/int64(min(len(order), fewestShards)), &budget)
 			mu.Lock()
 			defer mu.Unlock()
 			total.add(t)
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		p.failRead("snapshots", err)
-		return
-	}
-	p.reportComparison(total)
+	err := group.Wait()
+	return total, err
 }
 
-func (p *proof) reportComparison(t tally) {
-	switch {
+// uncompared says what the comparison does not prove, and how that could be.
+func uncompared(t tally, r *record, altered bool) (what, remedies []string) {
+	note := func(applies bool, left, remedy string) {
+		if applies {
+			what, remedies = append(what, left), append(remedies, remedy)
+		}
+	}
+	note(r.to < r.until, "the last "+seconds(tso.Sub(r.until, r.to))+", whose changes did not fit in memory", "To prove the whole time, follow fewer keys.")
+	note(t.partial > 0, "the rows of "+counted(t.partial, "shard")+" that were over --compare", "To compare more rows, raise --compare.")
+	note(uint64(len(r.sample.shards)) < r.sample.total, "the shards outside the sample", "To prove other shards, follow fewer keys at a time.")
+	note(altered, "the tables that a DDL changed meanwhile", "To prove those tables, run this again once their DDLs have ended.")
+	return what, remedies
+}
+
+func (p *proof) reportComparison(t tally, r *record, altered bool) {
+	equal := fmt.Sprintf("a snapshot plus %s equals a later snapshot of %s", counted(t.changes, "change"), counted(t.rows, "row"))
+	switch left, remedies := uncompared(t, r, altered); {
 	case t.differences() > 0:
 		p.say(Failed, "snapshots", "If an import, a restore or a range delete touched these keys meanwhile, run this again. If not: "+reportBug,
 			"a snapshot plus the feed DIFFERS from a later snapshot of %s: %d missing, %d extra, %d with a wrong value; "+
 				"%s with a wrong previous value", counted(t.rows, "row"), t.missing, t.extra, t.wrong, counted(t.breaks, "change"))
+	case len(left) > 0:
+		p.say(Warned, "snapshots", strings.Join(remedies, " "), "%s; not compared: %s", equal, strings.Join(left, "; "))
 	case t.rows+t.changes == 0:
 		p.say(Warned, "snapshots", "Choose keys that have rows.", "there is no row to compare")
-	case t.partial > 0:
-		p.pass("snapshots", "a snapshot plus %s equals a later snapshot of %s; rows of %s were over --compare",
-			counted(t.changes, "change"), counted(t.rows, "row"), counted(t.partial, "shard"))
 	default:
-		p.pass("snapshots", "a snapshot plus %s equals a later snapshot of %s", counted(t.changes, "change"), counted(t.rows, "row"))
+		p.pass("snapshots", "%s", equal)
 	}
 	if t.undecodable > 0 {
 		p.say(Failed, "rows", "`fairfeed consume` of a subscription to the table says why. "+reportBug,
@@ -88,8 +119,11 @@ func (p *proof) reportComparison(t tally) {
 
 // compareShard reads from the first key that changed, and then from the shard's start, as far as its share goes.
 // So the part that it reads of a large shard is one where there are writes.
-func (p *proof) compareShard(r *record, i int, share int64, budget *atomic.Int64) (t tally, _ error) {
-	shard, changes := r.sample.shards[i], r.shards[i]
+func (p *proof) compareShard(r *record, i int, without keys.Set, share int64, budget *atomic.Int64) (t tally, _ error) {
+	shard, changes := r.sample.shards[i].Subtract(without), r.shards[i]
+	if len(without) > 0 {
+		changes = slices.DeleteFunc(slices.Clone(changes), func(n noted) bool { return without.Contains(n.key) })
+	}
 	first := shard
 	if len(changes) > 0 {
 		first = shard.After(changes[0].key)

@@ -29,16 +29,16 @@ type noted struct {
 const notedBytes = 64
 
 // record has every change of the sample above from, and at or below to, by shard.
-// When they would take over maxBytes, it lowers to.
+// When they would take over maxBytes, it lowers to, which was until.
 type record struct {
 	sample          sample
-	from, to        uint64
+	from, to, until uint64
 	maxBytes, bytes int
 	shards          [][]noted
 }
 
 func newRecord(s sample, from, to uint64, maxBytes int) *record {
-	return &record{sample: s, from: from, to: to, maxBytes: maxBytes, shards: make([][]noted, len(s.shards))}
+	return &record{sample: s, from: from, to: to, until: to, maxBytes: maxBytes, shards: make([][]noted, len(s.shards))}
 }
 
 // add takes changes in any order, and any number of times.

@@ -163,6 +163,38 @@ func (p *proof) findTables() (*tables, error) {
 	return found, err
 }
 
+// alteredKeys returns the followed keys of the tables whose definitions differ between the record's ends, or were in the midst of a DDL.
+func (p *proof) alteredKeys(r *record) (keys.Set, error) {
+	var altered []keys.Range
+	// A followed table's keys are kept under its definition's digest, until the same definition comes again.
+	unmatched, followed := map[digest]keys.Set{}, r.sample.keys()
+	for _, ts := range []uint64{r.from, r.to} {
+		err := p.scan(keys.Set{schema.Keys}, ts, func(c *change.Change) error {
+			if _, isTable := schema.Defines(c.Key); !isTable {
+				return nil
+			}
+			all, changing := schema.KeysOfDefinition(c.Value)
+			switch own, d := all.Intersect(followed), digestOf(c.Value); {
+			case len(own) == 0:
+			case changing:
+				altered = append(altered, own...)
+			case unmatched[d] != nil:
+				delete(unmatched, d)
+			default:
+				unmatched[d] = own
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, own := range unmatched {
+		altered = append(altered, own...)
+	}
+	return keys.NewSet(altered...), nil
+}
+
 // decode reports whether c is a row of a table whose definition is kept, and whether that makes sense of it.
 func (t *tables) decode(buffer *row.Buffer, c *change.Change) (tried, ok bool) {
 	id, _, isRow := row.SplitKey(c.Key)

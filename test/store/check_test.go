@@ -271,7 +271,7 @@ func TestCheckReadsOnlyPartOfAHugeTable(t *testing.T) {
 		read.Add(int64(len(answer)))
 		return answer
 	})
-	tr.expect("(ok|warn) changes: .* from 512 of 3,000 shards", `ok snapshots: a snapshot plus [1-9]\d* changes? .* rows of 512 shards were over --compare`)
+	tr.expect("(ok|warn) changes: .* from 512 of 3,000 shards", `warn snapshots: a snapshot plus [1-9]\d* changes? .* rows of 512 shards that were over --compare; the shards outside the sample`)
 	if t.Logf("%d MiB", read.Load()>>20); read.Load() > 8*tr.config.CompareBytes { // The table has 12 GB.
 		t.Errorf("%d MiB were read", read.Load()>>20)
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // types is by MySQL's number for each.
@@ -35,6 +36,21 @@ var binaryTypes = map[fairfeedv1.Column_Type]fairfeedv1.Column_Type{
 // has no rows in the store, such as a view, or that is being made or dropped. With an error it returns the id and name, as far as it has read them.
 func ParseTable(definition []byte) (*fairfeedv1.Table, error) {
 	return new(storedTable).parse(definition)
+}
+
+// KeysOfDefinition returns the keys of a table's rows and indexes, and whether a DDL is filling or removing one of its columns or indexes.
+func KeysOfDefinition(text []byte) (_ keys.Set, changing bool) {
+	stored := new(storedTable)
+	table, _ := stored.parse(text) // With an error, it has the id still.
+	if table == nil {
+		return nil, false
+	}
+	var all []keys.Range
+	for _, id := range PhysicalIDs(table) {
+		all = append(all, IDKeys(id, id))
+	}
+	return keys.NewSet(all...), slices.ContainsFunc(stored.Columns, func(c storedColumn) bool { return c.State != public }) ||
+		slices.ContainsFunc(stored.Indexes, func(i storedIndex) bool { return i.State != public })
 }
 
 // parseDefinition is ParseTable, and also finds the table's keys, even if its columns cannot be read.
