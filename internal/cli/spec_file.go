@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -50,21 +49,39 @@ func readSpecFiles(cmd *cobra.Command, paths []string) (map[string]specFile, err
 			continue
 		}
 		had := len(errs)
-		err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
-			switch isHidden := path != "." && strings.HasPrefix(filepath.Base(path), "."); {
-			case isHidden && entry.IsDir():
-				return fs.SkipDir
-			case err == nil && !isHidden && !entry.IsDir() && namesYAML(strings.ToLower(path)):
-				errs = append(errs, add(filepath.Join(root, path)))
-			}
-			return err
-		})
+		err := walkYAML(root, map[string]bool{}, func(path string) { errs = append(errs, add(path)) })
 		if err == nil && len(errs) == had {
 			err = fmt.Errorf("%s has no .yaml or .yml file", root)
 		}
 		errs = append(errs, err)
 	}
 	return files, errors.Join(errs...)
+}
+
+// walkYAML follows links, and fails at any that it cannot, since --prune deletes what no file names. seen has the folders already read.
+func walkYAML(folder string, seen map[string]bool, visit func(path string)) error {
+	resolved, err := filepath.EvalSymlinks(folder)
+	if err != nil || seen[resolved] {
+		return err
+	}
+	seen[resolved] = true
+	entries, err := os.ReadDir(folder)
+	errs := []error{err}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), ".") {
+			continue
+		}
+		path := filepath.Join(folder, entry.Name())
+		switch info, err := os.Stat(path); {
+		case err != nil:
+			errs = append(errs, err)
+		case info.IsDir():
+			errs = append(errs, walkYAML(path, seen, visit))
+		case namesYAML(strings.ToLower(path)):
+			visit(path)
+		}
+	}
+	return errors.Join(errs...)
 }
 
 func readSpecFile(cmd *cobra.Command, path string) (specFile, error) {
