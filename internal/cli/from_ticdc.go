@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -32,9 +33,13 @@ func newFromTiCDCCommand() *cobra.Command {
 	flags.Uint64Var(&changefeed.CheckpointTS, "start-ts", 0, "the `CHECKPOINT` at which it was paused; without that, every existing row is sent")
 	flags.StringVar(&changefeed.SchemaRegistry, "schema-registry", "", "the `URL` of its registry, for Avro")
 	flags.StringVar(&changefeed.TimeZone, "tz", "", "the time `ZONE` of TiCDC's servers, such as Asia/Shanghai (default UTC)")
+	flags.StringVar(&changefeed.Readers, "readers", "", "whether Kafka's readers take `events`, as --start-ts implies, or keep copies")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if changefeed.SinkURI == "" {
 			return usagef("missing --sink-uri")
+		}
+		if !slices.Contains([]string{"", "events", "copies"}, changefeed.Readers) {
+			return usagef("--readers is events or copies")
 		}
 		if path != "" {
 			text, err := readText(cmd, path)

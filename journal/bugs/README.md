@@ -683,6 +683,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The command line and HTTP
 
+- [`check` failed a sound store for a DDL](check-fails-at-converted-column.md)
+- [`check` passed for time and rows that it had not compared](check-passes-what-it-did-not-compare.md)
+- [`from-ticdc` changed what settings meant](from-ticdc-changes-meanings.md)
+- [`apply --prune` deleted the subscriptions of a linked folder](prune-skips-linked-folder.md)
 - [A Latin-1 header, or a bad escape, gave an internal error](latin1-header-gives-internal-error.md)
 - [As text, `consume` did not say that a partition was emptied](text-hides-emptied-partitions.md)
 - [A flag that was given twice dropped its first value](second-flag-drops-first.md)

@@ -3,6 +3,7 @@ package ticdc
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,13 +31,14 @@ type dispatcher struct {
 	TargetTable                         string `toml:"target-table"`
 }
 
-// skips has the word of --skip for each event. That of a table includes its partitions and its database.
+// skips has the word of --skip for each event, and alongWith the further events that the word covers here.
 var (
-	skips    = map[string]string{"delete": "delete", "truncate table": "truncate", "drop table": "drop"}
-	included = map[string]string{
-		"truncate table partition": "truncate table", "drop table partition": "drop table", "drop schema": "drop table", "drop database": "drop table",
-	}
+	skips     = map[string]string{"delete": "delete", "truncate table": "truncate", "drop table": "drop"}
+	alongWith = map[string][]string{"truncate table": {"truncate table partition"}, "drop table": {"drop table partition", "drop schema"}}
 )
+
+// dateConstant finds a string that SQL may read as a time in the session's zone.
+var dateConstant = regexp.MustCompile(`['"]\s*\d{4}-\d`)
 
 // checkRules reports whether fairfeed reads them as TiCDC does.
 func (t *translation) checkRules(where string, rules []string) bool {
@@ -97,21 +99,44 @@ func (t *translation) translateEventFilters() {
 		if len(f.Events) > 0 && patterns != nil && !covers(patterns, t.Filter.Rules) {
 			t.refuse("%s: ignore-event: a sink skips events of all its tables or of none, so give these tables a changefeed of their own", where)
 		}
-		for _, event := range f.Events {
-			switch event = strings.ToLower(event); {
-			case skips[event] != "":
-				t.rules.Skip = append(t.rules.Skip, skips[event])
-			case included[event] == "" || !slices.Contains(f.Events, included[event]):
-				t.refuse("%s: ignore-event %q: a sink can skip only delete, truncate table and drop table", where, event)
-			}
-		}
+		t.translateEvents(where, f.Events)
 		switch expressions := slices.Compact([]string{f.Insert, f.UpdateOld, f.UpdateNew, f.Delete}); {
 		case len(expressions) > 1:
 			t.refuse("%s: fairfeed leaves out rows and not events, so all four of ignore-…-value-expr must be the same", where)
+		case dateConstant.MatchString(f.Insert) && !t.isInUTC():
+			t.refuse("%s: TiCDC compares a TIMESTAMP in its own zone, and fairfeed in UTC; leave the filter out, and write it under where: in the result", where)
 		case f.Insert != "":
 			t.spec.Where = append(t.spec.Where, t.narrow(where, patterns, "("+f.Insert+") IS NOT TRUE", false)...)
-			t.note("In %s, an update that takes a row into or out of the condition becomes a delete or an insert.", where)
+			t.note("In %s, an update that takes a row into or out of the condition becomes a delete or an insert. "+
+				"A replica loses the ignored rows that it already has when their table is next loaded, and a TIMESTAMP is compared in UTC.", where)
 		}
+	}
+}
+
+func (t *translation) translateEvents(where string, given []string) {
+	var events, covered []string
+	for _, event := range given {
+		events = append(events, strings.Replace(strings.ToLower(event), "drop database", "drop schema", 1))
+	}
+	for _, event := range events {
+		if covered = append(covered, alongWith[event]...); skips[event] != "" {
+			t.rules.Skip = append(t.rules.Skip, skips[event])
+		}
+	}
+	switch lacking := filter.Without(covered, events); {
+	case len(lacking) == 0:
+	case slices.Contains(events, "delete"): // Such a copy is meant to keep what the source purges.
+		t.note("Unlike TiCDC's, this archive also keeps its rows through %q.", lacking)
+	default:
+		t.refuse("%s: ignore-event: a sink skips the events of a table along with those of its partitions and database; if that will do, add %q", where, lacking)
+	}
+	for _, event := range filter.Without(events, covered) {
+		if skips[event] == "" {
+			t.refuse("%s: ignore-event %q: a sink can skip only delete, truncate table and drop table", where, event)
+		}
+	}
+	if t.rules.Skip != nil {
+		t.note("With ignore-event the copy is an archive. A replica's unique indexes, but for its key, become ordinary ones.")
 	}
 }
 
@@ -165,6 +190,7 @@ func (t *translation) translateSelectors() {
 			continue
 		}
 		earlier = append(earlier, patterns...)
+		t.note("A stored generated column goes with any left-out column that it uses. To keep one, as TiCDC does, name it in the result's columns.")
 		t.spec.Columns = append(t.spec.Columns, t.narrow(where, patterns, strings.Join(s.Columns, ", "), true)...)
 	}
 }

@@ -19,7 +19,8 @@ var (
 		encoder-concurrency enable-kafka-sink-v2 advance-timeout-in-sec transaction-atomicity safe-mode
 		terminator date-separator enable-partition-separator file-index-digit csv. open. cloud-storage-config. pulsar-config. encoding-format
 		send-bootstrap-interval-in-sec send-bootstrap-in-msg-count send-bootstrap-to-all-partition send-all-bootstrap-at-start
-		kafka-version required-acks max-batch-size dial-timeout read-timeout write-timeout timeout large-message-handle.
+		kafka-version required-acks max-batch-size dial-timeout read-timeout write-timeout timeout
+		large-message-handle.claim-check-storage-uri large-message-handle.claim-check-raw-value
 		worker-count max-txn-row max-multi-update-row max-multi-update-row-size batch-dml-enable enable-batch-dml
 		multi-stmt-enable enable-multi-statement cache-prep-stmts enable-cache-prepared-statement tidb-txn-mode time-zone`)
 
@@ -27,7 +28,8 @@ var (
 	usual = map[string]string{
 		"case-sensitive": "false", "enable-sync-point": "false", "bdr-mode": "false", "filter.ignore-txn-start-ts": "",
 		"consistent.level": "none", "integrity.integrity-check-level": "none", "large-message-handle.large-message-handle-option": "none",
-		"only-output-updated-columns": "false", "delete-only-output-handle-key-columns": "false", "content-compatible": "false",
+		"large-message-handle.large-message-handle-compression": "none",
+		"only-output-updated-columns":                           "false", "delete-only-output-handle-key-columns": "false", "content-compatible": "false",
 		"output-raw-change-event": "false", "avro-enable-watermark": "false", "debezium.output-old-value": "true", "insecure-skip-verify": "false",
 	}
 
@@ -75,8 +77,11 @@ func (t *translation) translateSink() (translated string) {
 	for name, values := range params {
 		t.settings[name] = values[0]
 	}
-	switch strings.ToLower(scheme) {
+	switch scheme = strings.ToLower(scheme); scheme {
 	case "kafka", "kafka+ssl":
+		if scheme != "kafka" && t.settings["enable-tls"]+t.settings["ca"] == "" {
+			t.refuse("kafka+ssl: say with enable-tls=true or false whether the brokers have TLS")
+		}
 		translated = t.translateKafka(rest)
 	case "mysql", "mysql+ssl":
 		translated = t.translateMySQL(rest)
@@ -131,8 +136,15 @@ func (t *translation) translateKafka(rest string) string {
 		t.refuse("the URI is not kafka://HOST:PORT,HOST:PORT/TOPIC")
 	}
 	var q query
-	t.addProtocol(&q)
-	q.add("readers", "events")
+	switch t.addProtocol(&q); {
+	case t.CheckpointTS == 0 && t.Readers == "":
+		t.refuse("say what the topics are for: --readers=events as in TiCDC, where a DDL brings no deletes and no rows, or --readers=copies")
+	case t.CheckpointTS != 0 && t.Readers == "copies":
+		t.refuse("--readers=copies needs every row, so it cannot go on from --start-ts")
+	case t.Readers != "copies":
+		q.add("readers", "events")
+		t.note("As with TiCDC, a reader that keeps a copy from these events keeps truncated and dropped rows. For copies, give --readers=copies and no --start-ts.")
+	}
 	topic = t.addDispatchers(&q, topic)
 	for _, name := range ofKafka {
 		q.add(name, t.take(name))
@@ -151,17 +163,23 @@ func (t *translation) translateKafka(rest string) string {
 func (t *translation) addProtocol(q *query) {
 	protocol, registry := strings.ToLower(t.take("protocol")), cmp.Or(t.SchemaRegistry, t.take("schema-registry"))
 	decimals, unsigned, bare := t.take("avro-decimal-handling-mode"), t.take("avro-bigint-unsigned-handling-mode"), t.take("debezium-disable-schema")
+	lossy := func(mode string) string { // TiCDC's defaults round decimals and wrap unsigned numbers, which no copy may.
+		if t.Readers == "copies" {
+			return ""
+		}
+		return mode
+	}
 	switch q.add("protocol", protocol); protocol {
 	case "canal-json":
 		q.add("ddl", "true")
 	case "avro":
 		t.addRegistry(q, registry)
 		q.add("avro-decimal-handling-mode", decimals)
-		q.add("avro-bigint-unsigned-handling-mode", cmp.Or(unsigned, "long"))
+		q.add("avro-bigint-unsigned-handling-mode", cmp.Or(unsigned, lossy("long")))
 	case "debezium":
 		q.add("debezium-disable-schema", bare)
-		q.add("debezium-decimal-handling-mode", "double")
-		q.add("debezium-bigint-unsigned-handling-mode", "long")
+		q.add("debezium-decimal-handling-mode", lossy("double"))
+		q.add("debezium-bigint-unsigned-handling-mode", lossy("long"))
 		t.note("Only TiCDC's new architecture sends DDLs and watermarks in Debezium. If yours does, add ddl=true; if not, remove any enable-tidb-extension.")
 		return
 	default:

@@ -18,6 +18,8 @@ type Changefeed struct {
 	Name, Config, SinkURI, SchemaRegistry, TimeZone string
 	// CheckpointTS is 0 if the subscription is to begin afresh.
 	CheckpointTS uint64
+	// Readers is "events" or "copies", as in a Kafka sink's URI. A checkpoint implies the first.
+	Readers string
 }
 
 // config has the lists of a changefeed's file. Its other settings are read as a URI's parameters are.
@@ -47,8 +49,10 @@ type translation struct {
 // Translate also returns what the operator must still do or know. Its error lists every problem, and quotes no secret.
 func Translate(changefeed Changefeed) (_ *fairfeedv1.SubscriptionSpec, notes []string, _ error) {
 	t := &translation{Changefeed: changefeed, settings: map[string]string{}}
-	t.spec = &fairfeedv1.SubscriptionSpec{Name: t.Name, Start: fairfeedv1.SubscriptionSpec_TIMESTAMP, StartTs: t.CheckpointTS}
-	if t.CheckpointTS == 0 {
+	t.spec = &fairfeedv1.SubscriptionSpec{Name: t.Name, Start: fairfeedv1.SubscriptionSpec_TIMESTAMP}
+	if t.CheckpointTS != 0 {
+		t.spec.StartTs = t.CheckpointTS - 1 // TiCDC's checkpoint stands at a DDL that it has yet to run, and its GC hold is one lower.
+	} else {
 		t.spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
 		t.note("With no --start-ts, every existing row is sent. To go on where the changefeed is, pause it and give its checkpoint.")
 	}
@@ -67,7 +71,13 @@ func Translate(changefeed Changefeed) (_ *fairfeedv1.SubscriptionSpec, notes []s
 }
 
 func (t *translation) note(format string, args ...any) {
-	t.notes = append(t.notes, fmt.Sprintf(format, args...))
+	if note := fmt.Sprintf(format, args...); !slices.Contains(t.notes, note) {
+		t.notes = append(t.notes, note)
+	}
+}
+
+func (t *translation) isInUTC() bool {
+	return slices.Contains([]string{"", "utc", "etc/utc"}, strings.ToLower(t.TimeZone))
 }
 
 func (t *translation) refuse(format string, args ...any) {
@@ -98,6 +108,9 @@ func (t *translation) readConfig() error {
 		case nil: // It is in a list of tables.
 			t.refuse("%s: fairfeed has no such setting", key)
 		case []any:
+			if strings.HasSuffix(name, ".rules") { // A misplaced list would leave the changefeed with every table.
+				t.refuse("%s: rules belong under [filter]", key)
+			}
 			t.settings[name] = strings.TrimSpace(fmt.Sprintln(value...))
 		default:
 			t.settings[name] = fmt.Sprint(value)

@@ -15,7 +15,7 @@ func TestChangefeedsAreTranslated(t *testing.T) {
 		{"mysql://db/", "[filter]\nrules = ['a.*', ' !a.b', '!a.c*']", "[a.* -a.b !a.c*] [] [] [] mysql://root@db/?sslmode=prefer&adopt=true"},
 		{"mysql://u:hunter2@db:3/x?ssl-ca=/ca&time-zone=", "", "[*.*] [] [] [] mysql://u@db:3/?password=secret:n-password&ca=secret:n-ca&adopt=true"},
 		{"mysql://db/", "[[sink.dispatchers]]\nmatcher = ['a.*', 'b.t']\ntarget-table = 'x_{table}'", "route=a.*={schema}.x_{table}&route=b.t={schema}.x_{table}"},
-		{"mysql://db/", "[[filter.event-filters]]\nmatcher = ['*.*']\nignore-event = ['drop table', 'drop schema']", "skip=drop"},
+		{"mysql://db/", "[[filter.event-filters]]\nmatcher = ['*.*']\nignore-event = ['drop table', 'DROP DATABASE', 'drop table partition']", "skip=drop"},
 		{"mysql://db/", `[[filter.event-filters]]
 			matcher = ['a.t']
 			ignore-insert-value-expr = "n LIKE 'x%'"
@@ -37,7 +37,7 @@ func TestChangefeedsAreTranslated(t *testing.T) {
 		{"kafka://k/t?protocol=avro", "[sink]\nschema-registry = 'https://u:hunter2@r'", "schema-registry=https://r&schema-registry-user=u&schema-registry-password=secret:n-"},
 		{"kafka://k/t?protocol=debezium", "", "debezium-decimal-handling-mode=double&debezium-bigint-unsigned-handling-mode=long&readers=events"},
 	} {
-		spec, notes, err := Translate(Changefeed{Name: "n", Config: test.config, SinkURI: test.uri, TimeZone: "Asia/Shanghai", CheckpointTS: 1})
+		spec, notes, err := Translate(Changefeed{Name: "n", Config: test.config, SinkURI: test.uri, TimeZone: "Asia/Shanghai", CheckpointTS: 2})
 		if err != nil {
 			t.Errorf("%s %s: %v", test.uri, test.config, err)
 			continue
@@ -82,5 +82,43 @@ func TestWithNoCheckpointNothingIsSkippedOrTakenOver(t *testing.T) {
 	spec, notes, err := Translate(Changefeed{Name: "n", SinkURI: "mysql://db/"})
 	if err != nil || spec.Start.String() != "ROLLING" || strings.Contains(spec.Sink, "adopt") || !strings.Contains(notes[0], "--start-ts") {
 		t.Errorf("got %v, %q, %v", spec, notes, err)
+	}
+}
+
+func TestWhatWouldChangeItsMeaningIsRefused(t *testing.T) {
+	const events = "[[filter.event-filters]]\nmatcher = ['*.*']\n"
+	day := events
+	for _, event := range []string{"insert", "update-old", "update-new", "delete"} {
+		day += fmt.Sprintf("ignore-%s-value-expr = \"at < '2026-03-01'\"\n", event)
+	}
+	for want, changefeed := range map[string]Changefeed{
+		"in its own zone": {SinkURI: "mysql://db/", Config: day, TimeZone: "Asia/Shanghai"},
+		"<nil>":           {SinkURI: "mysql://db/", Config: day, TimeZone: "UTC"},
+		`add ["drop table partition" "drop schema"]`: {SinkURI: "mysql://db/", Config: events + "ignore-event = ['drop table']"},
+		`add ["truncate table partition"]`:           {SinkURI: "mysql://db/", Config: events + "ignore-event = ['truncate table']"},
+		"rules belong under":                         {SinkURI: "mysql://db/", Config: "[scheduler]\nrules = ['shop.*']"},
+		"handle-compression:":                        {SinkURI: canal, Config: "[sink.kafka-config.large-message-handle]\nlarge-message-handle-compression = 'lz4'", CheckpointTS: 9},
+		"enable-tls":                                 {SinkURI: "kafka+ssl://k/t?protocol=canal-json", CheckpointTS: 9},
+		"what the topics are for":                    {SinkURI: canal},
+		"needs every row":                            {SinkURI: canal, Readers: "copies", CheckpointTS: 9},
+	} {
+		if _, _, err := Translate(changefeed); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%+v gave %v, want %s", changefeed, err, want)
+		}
+	}
+}
+
+func TestCopiesGetEveryRowAndDigit(t *testing.T) {
+	spec, _, err := Translate(Changefeed{SinkURI: "kafka://k/t?protocol=debezium", Readers: "copies"})
+	if err != nil || spec.Sink != "kafka://k/t?protocol=debezium&partition=table" || spec.Start.String() != "ROLLING" {
+		t.Errorf("got %v and %v", spec, err)
+	}
+}
+
+func TestADDLAtTheCheckpointIsNotPassed(t *testing.T) {
+	const selectors = "[sink]\ncolumn-selectors = [{matcher = ['a.b'], columns = ['*', '!email']}]"
+	spec, notes, err := Translate(Changefeed{SinkURI: canal, Config: selectors, CheckpointTS: 9})
+	if err != nil || spec.StartTs != 8 || !strings.Contains(fmt.Sprint(notes), "generated column") {
+		t.Errorf("got %v, %q and %v", spec, notes, err)
 	}
 }
