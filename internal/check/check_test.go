@@ -172,11 +172,11 @@ func TestTimeThatDidNotFitInMemoryIsNotPassed(t *testing.T) {
 	r := newRecord(oneShard, 0, tso.Add(0, time.Minute), 10*notedBytes)
 	var got Finding
 	p := &proof{checker: &checker{ctx: t.Context(), Config: Config{Report: func(f Finding) { got = f }}}}
-	for second := range time.Duration(60) {
+	for second := range 60 {
 		p.reportComparison(tally{rows: 1}, r, false)
 		if cut := r.to < r.until; (got.Verdict == Warned && strings.Contains(got.Detail, "the last")) != cut || second == 59 && !cut {
 			t.Fatalf("after %d changes it says %+v", second, got)
 		}
-		r.add(change.Change{Key: []byte("k"), CommitTS: tso.Add(1, second*time.Second)})
+		r.add(change.Change{Key: []byte("k"), CommitTS: tso.Add(1, time.Duration(second)*time.Second)})
 	}
 }
