@@ -2,9 +2,9 @@ package puller
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -22,7 +22,7 @@ func (p *Puller) runFeed(ctx context.Context) {
 
 // failLost fails the subscriptions of keys that the store has lost.
 func (p *Puller) failLost(ctx context.Context, route tikv.Route, noticedTS uint64) error {
-	reason := fmt.Sprintf("the store has rebuilt the keys in %s, as after an unsafe recovery, so committed changes may be lost", route.Range)
+	reason := catalog.LossReason(route.Range)
 	if route.Version == 1 {
 		return p.catalog.FailRebuilt(ctx, route.Range, route.Shard, reason)
 	}

@@ -4098,6 +4098,8 @@ type ExportedSubscription struct {
 	Takeovers []byte `protobuf:"bytes,104,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// An import fails it if an unsafe recovery has given some of its keys a shard with a later id. Format 7 adds it.
 	LastShardId uint64 `protobuf:"varint,106,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
+	// The later ones that had been found before the export, and had taken none of its rows.
+	HarmlessShardIds []uint64 `protobuf:"varint,107,rep,packed,name=harmless_shard_ids,json=harmlessShardIds,proto3" json:"harmless_shard_ids,omitempty"`
 	// What earlier formats had in its place: the keys whose shards had been split or merged.
 	SplitKeys []*KeyRange `protobuf:"bytes,105,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// What format 5 had in place of allow_list. It is migrated when the subscription is next read or changed.
@@ -4403,6 +4405,13 @@ func (x *ExportedSubscription) GetLastShardId() uint64 {
 		return x.LastShardId
 	}
 	return 0
+}
+
+func (x *ExportedSubscription) GetHarmlessShardIds() []uint64 {
+	if x != nil {
+		return x.HarmlessShardIds
+	}
+	return nil
 }
 
 func (x *ExportedSubscription) GetSplitKeys() []*KeyRange {
@@ -8719,7 +8728,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xce\x0e\n" +
+	"\x11_old_cluster_gone\"\xfc\x0e\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -8766,7 +8775,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0ereplayed_stamp\x18f \x01(\x04R\rreplayedStamp\x12(\n" +
 	"\x10replayed_from_ts\x18g \x01(\x04R\x0ereplayedFromTs\x12\x1c\n" +
 	"\ttakeovers\x18h \x01(\fR\ttakeovers\x12\"\n" +
-	"\rlast_shard_id\x18j \x01(\x04R\vlastShardId\x124\n" +
+	"\rlast_shard_id\x18j \x01(\x04R\vlastShardId\x12,\n" +
+	"\x12harmless_shard_ids\x18k \x03(\x04R\x10harmlessShardIds\x124\n" +
 	"\n" +
 	"split_keys\x18i \x03(\v2\x15.fairfeed.v1.KeyRangeR\tsplitKeys\x12\x18\n" +
 	"\alineage\x18x \x01(\fR\alineage\x12\x1d\n" +

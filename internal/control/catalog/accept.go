@@ -79,8 +79,11 @@ func (c *Catalog) plan(ctx context.Context, a *acceptance) (err error) {
 		return err
 	}
 	a.env.MaxAge, a.env.Definitions = c.pd.Holds.MaxAge(), c.definitions()
-	switch a.draft, err = a.command.Plan(ctx, a.before, a.env); {
-	case err != nil || a.draft == nil:
+	if a.draft, err = a.command.Plan(ctx, a.before, a.env); err != nil || a.draft == nil {
+		return err
+	}
+	switch err := c.checkNoLossSince(ctx, a.draft); {
+	case err != nil:
 		return err
 	case a.before.Subscription == nil:
 		return c.checkRoom(shapes{a.draft.Shape}, nil)

@@ -190,6 +190,10 @@ const (
 
 // ExportPage returns the subscriptions that Page lists, with every position acknowledged before the call.
 func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Export, error) {
+	losses, err := c.readLosses(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// A backup that lacks a subscription, or has an old state of it, must not pass for whole.
 	if err := c.sync(ctx, func(damage error) error { return damage }); err != nil {
 		return nil, err
@@ -208,7 +212,7 @@ func (c *Catalog) ExportPage(ctx context.Context, after *string) (*fairfeedv1.Ex
 	for _, listed := range page {
 		if e := c.Lookup(listed.Name); e.Subscription != nil {
 			exported := exports.Of(e)
-			exported.LastShardId = cmp.Or(exported.LastShardId, lastOldShard)
+			exported.LastShardId, exported.HarmlessShardIds = cmp.Or(exported.LastShardId, lastOldShard), harmlessTo(e.Subscription, losses)
 			export.Subscriptions = append(export.Subscriptions, exported)
 		}
 	}

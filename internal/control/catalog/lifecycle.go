@@ -79,6 +79,9 @@ func (c *Catalog) Change(ctx context.Context, change Change, count CountShards) 
 		if err := c.Owner.CheckOwned(ctx, a.before.Subscription, ownership.Blocked); err != nil {
 			return nil, err
 		}
+		if err := c.judgeAdded(ctx, a.before, change); err != nil {
+			return nil, err
+		}
 		sub, err := c.executeAt(ctx, a, a.before.Place(), change.Add.Subtract(a.before.Ranges))
 		if sub == nil && err == nil {
 			return c.noteEmptyChange(ctx, a.before.Subscription)

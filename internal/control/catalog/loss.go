@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +17,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/ownership"
-	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -29,8 +27,6 @@ import (
 const (
 	// lastOldShardKey stands in for the id of the subscriptions that an earlier release has stored. No other's is lower.
 	lastOldShardKey = "/fairfeed/shards/last-old"
-	// rebuiltPrefix is followed by the id of each shard whose subscriptions have been failed.
-	rebuiltPrefix = "/fairfeed/shards/rebuilt/"
 	// splitsPrefix has pages of the keys that earlier releases have seen past version 1.
 	splitsPrefix = "/fairfeed/splits"
 )
@@ -107,10 +103,18 @@ func (c *Catalog) chooseLastOldShard(ctx context.Context) (uint64, error) {
 	return lastID, err
 }
 
+// LossReason is the failure of the subscriptions that had those keys.
+func LossReason(lost keys.Range) string {
+	return fmt.Sprintf("the store has rebuilt the keys in %s, as after an unsafe recovery, so committed changes may be lost", lost)
+}
+
 // FailRebuilt is FailLost for a shard at version 1. It judges each shard once, since a subscription may later come to its keys.
 func (c *Catalog) FailRebuilt(ctx context.Context, lost keys.Range, shardID uint64, reason string) error {
-	key := fmt.Sprint(rebuiltPrefix, shardID)
-	if judged, err := c.etcd.Get(ctx, key); err != nil || len(judged.Kvs) > 0 {
+	if judged, err := c.etcd.Get(ctx, lossKey(shardID)); err != nil || len(judged.Kvs) > 0 {
+		return err
+	}
+	now, err := c.Now(ctx)
+	if err != nil {
 		return err
 	}
 	if err := c.failLost(ctx, lost, reason, func(sub *Subscription) bool {
@@ -119,16 +123,22 @@ func (c *Catalog) FailRebuilt(ctx context.Context, lost keys.Range, shardID uint
 	}); err != nil {
 		return err
 	}
-	_, err := c.etcd.Commit(ctx, nil, clientv3.OpPut(key, ""))
-	return err
+	return c.recordLoss(ctx, shardID, lost, now)
 }
 
 // FailLost fails the subscriptions that follow keys whose data the store has lost, and ends their
 // streams with reason. Only a seek clears that. It spares those created or sought after noticedTS, so it may be repeated.
 func (c *Catalog) FailLost(ctx context.Context, lost keys.Range, noticedTS uint64, reason string) error {
-	return c.failLost(ctx, lost, reason, func(sub *Subscription) bool {
-		return sub.PlacedTS() <= noticedTS || sub.PlacedTS() == sub.ImportTS()
-	})
+	id, err := c.lastShardID(ctx)
+	if err == nil {
+		err = c.failLost(ctx, lost, reason, func(sub *Subscription) bool {
+			return sub.PlacedTS() <= noticedTS || sub.PlacedTS() == sub.ImportTS()
+		})
+	}
+	if err != nil || id == 0 {
+		return err
+	}
+	return c.recordLoss(ctx, id, lost, noticedTS)
 }
 
 func (c *Catalog) failLost(ctx context.Context, lost keys.Range, reason string, isExposed func(*Subscription) bool) error {
@@ -164,47 +174,7 @@ func (c *Catalog) failLost(ctx context.Context, lost keys.Range, reason string, 
 	})
 }
 
-// findRebuilt looks for the losses that no puller could notice, since the subscription was in no catalog.
-func (c *Catalog) findRebuilt(ctx context.Context, all []*restoring) error {
-	if c.config.Shards == nil || len(all) == 0 {
-		return nil
-	}
-	lastID, err := c.lastShardID(ctx)
-	if err != nil {
-		return err
-	}
-	var exposed []keys.Range
-	afterID := uint64(math.MaxUint64)
-	for _, in := range all {
-		exposed, afterID = append(exposed, in.Exposed...), min(afterID, in.Exported.Head.LastShardId)
-	}
-	rebuilt, err := c.config.Shards.Rebuilt(ctx, keys.NewSet(exposed...), afterID)
-	if err != nil {
-		return fail.Unavailable("%v", err)
-	}
-	return backend.ForEach(ctx, all, func(ctx context.Context, in *restoring) error {
-		var lost []keys.Range
-		for id, span := range rebuilt {
-			if id > in.Exported.Head.LastShardId && in.Exposed.Overlaps(span) {
-				lost = append(lost, span)
-			}
-		}
-		in.NoteShards(lastID, len(lost) > 0 && c.mayHaveHad(ctx, in.Exported, in.Exposed.Intersect(keys.NewSet(lost...))))
-		return nil
-	})
-}
-
 // mayHaveHad is false if the definitions show that e's tables have had none of some of its keys since its position.
 func (c *Catalog) mayHaveHad(ctx context.Context, e Standing, set keys.Set) bool {
-	if len(e.Tables) == 0 || c.definitions() == nil || set.Overlaps(schema.Keys) {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, subscription.DefinitionsPatience)
-	defer cancel()
-	now, err := c.pd.Store.Now(ctx)
-	if err != nil {
-		return true
-	}
-	picked, err := c.definitions().Picked(ctx, e.Tables, min(e.Progress.Slowest().TS, now), now)
-	return err != nil || slices.ContainsFunc(set, picked.Overlaps)
+	return len(e.Tables) == 0 || set.Overlaps(schema.Keys) || slices.ContainsFunc(set, c.pickedSince(ctx, e.Tables, e.Progress.Slowest().TS, set).Overlaps)
 }

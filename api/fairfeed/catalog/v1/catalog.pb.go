@@ -918,6 +918,60 @@ func (x *Served) GetEpochs() map[uint64]uint64 {
 	return nil
 }
 
+// Keys whose data the store has lost. It is stored under the id of their new shard, or under a later one.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  *v1.KeyRange           `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	// No history of those keys from before then can be trusted.
+	NoticedTs     uint64 `protobuf:"varint,2,opt,name=noticed_ts,json=noticedTs,proto3" json:"noticed_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Loss) GetKeys() *v1.KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Loss) GetNoticedTs() uint64 {
+	if x != nil {
+		return x.NoticedTs
+	}
+	return 0
+}
+
 type Settings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ScanCap       uint32                 `protobuf:"varint,1,opt,name=scan_cap,json=scanCap,proto3" json:"scan_cap,omitempty"`
@@ -927,7 +981,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +993,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1006,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetScanCap() uint32 {
@@ -1087,7 +1141,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1153,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1166,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Head) GetId() uint64 {
@@ -1589,7 +1643,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1655,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[11]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1668,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Departure) GetTs() uint64 {
@@ -1645,7 +1699,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1711,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[12]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1724,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stop) GetAcceptTs() uint64 {
@@ -1724,7 +1778,7 @@ type Shape struct {
 
 func (x *Shape) Reset() {
 	*x = Shape{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1790,7 @@ func (x *Shape) String() string {
 func (*Shape) ProtoMessage() {}
 
 func (x *Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[13]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1803,7 @@ func (x *Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape.ProtoReflect.Descriptor instead.
 func (*Shape) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shape) GetRanges() []*v1.KeyRange {
@@ -1827,7 +1881,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1893,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[14]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1906,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Census) GetShards() uint64 {
@@ -1909,7 +1963,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1975,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[15]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1988,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetAcceptTs() uint64 {
@@ -2027,7 +2081,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2093,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[16]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2106,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -2117,7 +2171,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2183,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[17]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2196,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hold) GetTermTs() uint64 {
@@ -2197,7 +2251,7 @@ type Shape_Territory struct {
 
 func (x *Shape_Territory) Reset() {
 	*x = Shape_Territory{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2263,7 @@ func (x *Shape_Territory) String() string {
 func (*Shape_Territory) ProtoMessage() {}
 
 func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[21]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2276,7 @@ func (x *Shape_Territory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shape_Territory.ProtoReflect.Descriptor instead.
 func (*Shape_Territory) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{13, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Shape_Territory) GetSpans() []*v1.KeyRange {
@@ -2242,7 +2296,7 @@ type Census_Mark struct {
 
 func (x *Census_Mark) Reset() {
 	*x = Census_Mark{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2308,7 @@ func (x *Census_Mark) String() string {
 func (*Census_Mark) ProtoMessage() {}
 
 func (x *Census_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[22]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2321,7 @@ func (x *Census_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Mark.ProtoReflect.Descriptor instead.
 func (*Census_Mark) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14, 0}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Census_Mark) GetKey() []byte {
@@ -2296,7 +2350,7 @@ type Census_Section struct {
 
 func (x *Census_Section) Reset() {
 	*x = Census_Section{}
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[24]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2362,7 @@ func (x *Census_Section) String() string {
 func (*Census_Section) ProtoMessage() {}
 
 func (x *Census_Section) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[24]
+	mi := &file_fairfeed_catalog_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2375,7 @@ func (x *Census_Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census_Section.ProtoReflect.Descriptor instead.
 func (*Census_Section) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{14, 2}
+	return file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP(), []int{15, 2}
 }
 
 func (x *Census_Section) GetShards() uint64 {
@@ -2448,7 +2502,11 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"%\n" +
+	"\x10\vJ\x04\b\v\x10\f\"P\n" +
+	"\x04Loss\x12)\n" +
+	"\x04keys\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04keys\x12\x1d\n" +
+	"\n" +
+	"noticed_ts\x18\x02 \x01(\x04R\tnoticedTs\"%\n" +
 	"\bSettings\x12\x19\n" +
 	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x80\x15\n" +
 	"\x04Head\x12\x0e\n" +
@@ -2615,7 +2673,7 @@ func file_fairfeed_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_fairfeed_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Meta)(nil),                      // 0: fairfeed.catalog.v1.Meta
 	(*Claim)(nil),                     // 1: fairfeed.catalog.v1.Claim
@@ -2626,83 +2684,85 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(*Ceilings)(nil),                  // 6: fairfeed.catalog.v1.Ceilings
 	(*Ceiling)(nil),                   // 7: fairfeed.catalog.v1.Ceiling
 	(*Served)(nil),                    // 8: fairfeed.catalog.v1.Served
-	(*Settings)(nil),                  // 9: fairfeed.catalog.v1.Settings
-	(*Head)(nil),                      // 10: fairfeed.catalog.v1.Head
-	(*Departure)(nil),                 // 11: fairfeed.catalog.v1.Departure
-	(*Stop)(nil),                      // 12: fairfeed.catalog.v1.Stop
-	(*Shape)(nil),                     // 13: fairfeed.catalog.v1.Shape
-	(*Census)(nil),                    // 14: fairfeed.catalog.v1.Census
-	(*Progress)(nil),                  // 15: fairfeed.catalog.v1.Progress
-	(*Tombstone)(nil),                 // 16: fairfeed.catalog.v1.Tombstone
-	(*Hold)(nil),                      // 17: fairfeed.catalog.v1.Hold
-	nil,                               // 18: fairfeed.catalog.v1.Sighting.ClaimsEntry
-	nil,                               // 19: fairfeed.catalog.v1.Served.EpochsEntry
-	nil,                               // 20: fairfeed.catalog.v1.Head.RenewedFromEntry
-	(*Shape_Territory)(nil),           // 21: fairfeed.catalog.v1.Shape.Territory
-	(*Census_Mark)(nil),               // 22: fairfeed.catalog.v1.Census.Mark
-	nil,                               // 23: fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	(*Census_Section)(nil),            // 24: fairfeed.catalog.v1.Census.Section
-	(*v1.KeyRange)(nil),               // 25: fairfeed.v1.KeyRange
-	(*v11.EndedSessions)(nil),         // 26: fairfeed.puller.v1.EndedSessions
-	(v1.SubscriptionSpec_Copy)(0),     // 27: fairfeed.v1.SubscriptionSpec.Copy
-	(*v1.SubscriptionSpec)(nil),       // 28: fairfeed.v1.SubscriptionSpec
-	(v1.SubscriptionSpec_Priority)(0), // 29: fairfeed.v1.SubscriptionSpec.Priority
-	(*v1.SinkIdentity)(nil),           // 30: fairfeed.v1.SinkIdentity
-	(*v1.PassedKey)(nil),              // 31: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),           // 32: fairfeed.v1.SinkReceipts
-	(v1.UnseenRows)(0),                // 33: fairfeed.v1.UnseenRows
-	(*v1.Edit)(nil),                   // 34: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),            // 35: fairfeed.v1.SinkReceipt
+	(*Loss)(nil),                      // 9: fairfeed.catalog.v1.Loss
+	(*Settings)(nil),                  // 10: fairfeed.catalog.v1.Settings
+	(*Head)(nil),                      // 11: fairfeed.catalog.v1.Head
+	(*Departure)(nil),                 // 12: fairfeed.catalog.v1.Departure
+	(*Stop)(nil),                      // 13: fairfeed.catalog.v1.Stop
+	(*Shape)(nil),                     // 14: fairfeed.catalog.v1.Shape
+	(*Census)(nil),                    // 15: fairfeed.catalog.v1.Census
+	(*Progress)(nil),                  // 16: fairfeed.catalog.v1.Progress
+	(*Tombstone)(nil),                 // 17: fairfeed.catalog.v1.Tombstone
+	(*Hold)(nil),                      // 18: fairfeed.catalog.v1.Hold
+	nil,                               // 19: fairfeed.catalog.v1.Sighting.ClaimsEntry
+	nil,                               // 20: fairfeed.catalog.v1.Served.EpochsEntry
+	nil,                               // 21: fairfeed.catalog.v1.Head.RenewedFromEntry
+	(*Shape_Territory)(nil),           // 22: fairfeed.catalog.v1.Shape.Territory
+	(*Census_Mark)(nil),               // 23: fairfeed.catalog.v1.Census.Mark
+	nil,                               // 24: fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	(*Census_Section)(nil),            // 25: fairfeed.catalog.v1.Census.Section
+	(*v1.KeyRange)(nil),               // 26: fairfeed.v1.KeyRange
+	(*v11.EndedSessions)(nil),         // 27: fairfeed.puller.v1.EndedSessions
+	(v1.SubscriptionSpec_Copy)(0),     // 28: fairfeed.v1.SubscriptionSpec.Copy
+	(*v1.SubscriptionSpec)(nil),       // 29: fairfeed.v1.SubscriptionSpec
+	(v1.SubscriptionSpec_Priority)(0), // 30: fairfeed.v1.SubscriptionSpec.Priority
+	(*v1.SinkIdentity)(nil),           // 31: fairfeed.v1.SinkIdentity
+	(*v1.PassedKey)(nil),              // 32: fairfeed.v1.PassedKey
+	(*v1.SinkReceipts)(nil),           // 33: fairfeed.v1.SinkReceipts
+	(v1.UnseenRows)(0),                // 34: fairfeed.v1.UnseenRows
+	(*v1.Edit)(nil),                   // 35: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),            // 36: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
-	25, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
-	25, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
+	26, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
+	26, // 1: fairfeed.catalog.v1.Claim.ever_followed:type_name -> fairfeed.v1.KeyRange
 	3,  // 2: fairfeed.catalog.v1.Claim.replays:type_name -> fairfeed.catalog.v1.Replay
-	26, // 3: fairfeed.catalog.v1.Claim.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	27, // 3: fairfeed.catalog.v1.Claim.ended:type_name -> fairfeed.puller.v1.EndedSessions
 	3,  // 4: fairfeed.catalog.v1.Claim.restarts:type_name -> fairfeed.catalog.v1.Replay
 	2,  // 5: fairfeed.catalog.v1.Claim.terms:type_name -> fairfeed.catalog.v1.Terms
-	27, // 6: fairfeed.catalog.v1.Terms.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	25, // 7: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
+	28, // 6: fairfeed.catalog.v1.Terms.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	26, // 7: fairfeed.catalog.v1.Replay.cleared:type_name -> fairfeed.v1.KeyRange
 	5,  // 8: fairfeed.catalog.v1.Testimony.ledger:type_name -> fairfeed.catalog.v1.Sighting
 	0,  // 9: fairfeed.catalog.v1.Testimony.meta:type_name -> fairfeed.catalog.v1.Meta
 	8,  // 10: fairfeed.catalog.v1.Testimony.served:type_name -> fairfeed.catalog.v1.Served
 	6,  // 11: fairfeed.catalog.v1.Testimony.ceilings:type_name -> fairfeed.catalog.v1.Ceilings
-	18, // 12: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
+	19, // 12: fairfeed.catalog.v1.Sighting.claims:type_name -> fairfeed.catalog.v1.Sighting.ClaimsEntry
 	7,  // 13: fairfeed.catalog.v1.Ceilings.chains:type_name -> fairfeed.catalog.v1.Ceiling
-	19, // 14: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
-	28, // 15: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	29, // 16: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	20, // 17: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
-	26, // 18: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	26, // 19: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
-	30, // 20: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	31, // 21: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	32, // 22: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	30, // 23: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	12, // 24: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
-	11, // 25: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
-	33, // 26: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	25, // 27: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	14, // 28: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	21, // 29: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	34, // 30: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	25, // 31: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	25, // 32: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	23, // 33: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	22, // 34: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	24, // 35: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	25, // 36: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	35, // 37: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	25, // 38: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	25, // 39: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	26, // 40: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 41: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	25, // 42: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	20, // 14: fairfeed.catalog.v1.Served.epochs:type_name -> fairfeed.catalog.v1.Served.EpochsEntry
+	26, // 15: fairfeed.catalog.v1.Loss.keys:type_name -> fairfeed.v1.KeyRange
+	29, // 16: fairfeed.catalog.v1.Head.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	30, // 17: fairfeed.catalog.v1.Head.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	21, // 18: fairfeed.catalog.v1.Head.renewed_from:type_name -> fairfeed.catalog.v1.Head.RenewedFromEntry
+	27, // 19: fairfeed.catalog.v1.Head.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	27, // 20: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
+	31, // 21: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	32, // 22: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
+	33, // 23: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	31, // 24: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	13, // 25: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
+	12, // 26: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
+	34, // 27: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	26, // 28: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	15, // 29: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	22, // 30: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	35, // 31: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	26, // 32: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	26, // 33: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	24, // 34: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	23, // 35: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	25, // 36: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	26, // 37: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	36, // 38: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	26, // 39: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	26, // 40: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	27, // 41: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 42: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	26, // 43: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }
@@ -2710,14 +2770,14 @@ func file_fairfeed_catalog_v1_catalog_proto_init() {
 	if File_fairfeed_catalog_v1_catalog_proto != nil {
 		return
 	}
-	file_fairfeed_catalog_v1_catalog_proto_msgTypes[10].OneofWrappers = []any{}
+	file_fairfeed_catalog_v1_catalog_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_catalog_proto_rawDesc), len(file_fairfeed_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,6 +60,8 @@ type Draft struct {
 	Replaces subscription.Standing
 	// NeedsFormat says that the last release would misread it.
 	NeedsFormat bool
+	// GoesToNamedTime says that its streams need history, or rows, of a time that no stream of it vouches for.
+	GoesToNamedTime bool
 	// IsUnasked says that a sink has asked for it, and no operator.
 	IsUnasked bool
 

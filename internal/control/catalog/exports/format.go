@@ -204,6 +204,7 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*Import, error) {
 		return nil, err
 	}
 	in.Exported = subscription.Standing{Subscription: subscription.New(spec.Name, proto.CloneOf(in.head), new(*in.shape), 0), Progress: slices.Clone(in.Positions)}
+	in.harmless = slices.Sorted(slices.Values(exported.HarmlessShardIds))
 	if in.Exposed = in.Exported.KeysAtStake(); exported.LastShardId == 0 {
 		in.Exposed = split.Intersect(in.Exposed)
 	}

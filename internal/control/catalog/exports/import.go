@@ -35,6 +35,14 @@ type Import struct {
 	// Exposed is its keys that are lost if they have a shard at version 1, with an id after the export's.
 	Exposed   keys.Set
 	isRebuilt bool
+	// harmless is as in the export, and sorted.
+	harmless []uint64
+}
+
+// IsNews reports whether the export knows nothing of the loss with that id.
+func (in *Import) IsNews(shardID uint64) bool {
+	_, isHarmless := slices.BinarySearch(in.harmless, shardID)
+	return shardID > in.Exported.Head.LastShardId && !isHarmless
 }
 
 // NoteShards says whether any of the shards up to an id is such a loss.
