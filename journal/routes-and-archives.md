@@ -28,7 +28,3 @@ With a process of `ef3b092d` among the runners, a create was refused. When such 
 - A replica's remedies named the routed table, which no command picks.
 
 All are mended. A route that matches no table is still taken in silence, since it may be for tables to come.
-
-## Left open
-
-The readers in `examples/` go by ids, so after a truncation or a drop they show a file archive's present table only. The other files are there, and listed.

@@ -143,7 +143,7 @@ SET VARIABLE definition_paths = (
 CREATE OR REPLACE TEMP VIEW stored_definitions AS
 WITH lines AS (FROM query(if(getvariable('definition_paths') IS NULL, $$SELECT '' AS filename, NULL::JSON AS json LIMIT 0$$,
     $$FROM read_ndjson_objects(getvariable('definition_paths'), filename = true, hive_partitioning = false)$$)))
-SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, unnest(from_json(json, '{"id": "BIGINT", "database": "VARCHAR", "name": "VARCHAR", "physical_ids": ["BIGINT"],
+SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, unnest(from_json(json, '{"id": "BIGINT", "database": "VARCHAR", "name": "VARCHAR", "physical_ids": ["BIGINT"], "reloaded": ["BIGINT"],
     "columns": [{"id": "INTEGER", "name": "VARCHAR", "type": "VARCHAR", "default": "VARCHAR"}],
     "source": {"indexes": [{"primary": "BOOLEAN", "parts": [{"column": "VARCHAR"}]}]}}')) FROM lines;
 
@@ -151,7 +151,7 @@ CREATE OR REPLACE TEMP VIEW definitions AS
 SELECT part, id, database, name, physical_ids, columns FROM stored_definitions JOIN definition_files USING (path)
 QUALIFY sequence = max(sequence) OVER (PARTITION BY part, id) AND name IS NOT NULL;
 
--- It leaves out a table while some parts have come to a change of it, and others have not.
+-- A table cannot be read while some parts have come to a change of it, and others have not.
 CREATE OR REPLACE TEMP VIEW present_tables AS
 SELECT database, name, id, physical_ids, columns FROM definitions GROUP BY ALL HAVING count(*) = (SELECT arg_max(parts, epoch) FROM current_markers);
 
@@ -163,19 +163,42 @@ FROM files f WHERE NOT EXISTS (
     FROM emptied e WHERE r.before_ts = e.ts AND (f.epoch < e.epoch AND in_all_parts OR f.epoch = e.epoch AND f.part = e.part AND f.sequence < e.sequence)
         AND from_base64(r.start) < unhex(printf('7480%014x5f73', physical_id)) AND from_base64(r."end") > unhex(printf('7480%014x5f72', physical_id)));
 
--- An archive's file is read by the last definition in which its table had the file's physical id.
+-- An archive's file belongs to the last definition in which its table had the file's physical id.
+-- But if a later reload has given the table other columns, the file keeps those from before it.
+-- With no key, nothing tells the rows that a reload has moved from their copies. So those are a table of their own.
 CREATE TEMP TABLE archived_tables AS
-WITH owners AS (SELECT *, unnest(physical_ids) AS physical_id FROM stored_definitions JOIN archive_definition_files USING (path)),
+WITH versions AS (
+    SELECT *, {columns: columns, primary_key: [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]]} AS shape,
+        lag(shape) OVER (PARTITION BY part, id ORDER BY sequence) AS former
+    FROM stored_definitions JOIN archive_definition_files USING (path) WHERE name IS NOT NULL),
+owners AS (SELECT *, unnest(physical_ids) AS physical_id FROM versions),
 last_owners AS (FROM owners QUALIFY row_number() OVER (PARTITION BY id, physical_id ORDER BY epoch DESC, ts DESC, sequence DESC) = 1),
-owned AS (SELECT f.path AS file, f.physical_id, o.id FROM table_files f ASOF JOIN owners o ON f.part = o.part AND f.physical_id = o.physical_id AND f.sequence >= o.sequence)
-SELECT database, name, id, columns, [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]] AS primary_key,
-    max({epoch: epoch, ts: ts}) AS version, list(DISTINCT physical_id) AS physical_ids, list(getvariable('place') || '/' || file) AS paths
-FROM last_owners JOIN owned USING (id, physical_id) GROUP BY ALL;
+reloads AS (SELECT *, unnest(reloaded) AS physical_id FROM versions),
+owned AS (
+    SELECT f.*, o.id FROM table_files f ASOF JOIN owners o ON f.part = o.part AND f.physical_id = o.physical_id AND f.sequence >= o.sequence),
+shaped AS (
+    SELECT f.path AS file, f.physical_id, f.id, r.former AS kept_shape FROM owned f LEFT JOIN reloads r ON r.id = f.id AND r.physical_id = f.physical_id
+        AND list_sort([c.id FOR c IN r.columns]) != list_sort([c.id FOR c IN r.former.columns])
+        AND (r.part = f.part AND r.sequence > f.sequence OR r.part = 0 AND r.epoch > f.epoch)
+    QUALIFY row_number() OVER (PARTITION BY f.path ORDER BY r.epoch, r.part != f.part, r.sequence) = 1),
+named AS (
+    SELECT database, name || if(shape.primary_key IS NULL AND EXISTS (
+            FROM reloads r WHERE r.physical_id = o.physical_id AND NOT list_contains(r.physical_ids, r.physical_id) AND (r.epoch, r.ts) > (o.epoch, o.ts)
+        ), '_archived', '') AS name, id, physical_id, epoch, ts, shape
+    FROM last_owners o)
+SELECT database, name, id, unnest(shape), version, physical_ids, paths FROM (
+    SELECT database, name, id, coalesce(kept_shape, named.shape) AS shape, max({epoch: epoch, ts: ts, is_last: kept_shape IS NULL}) AS version,
+        list(DISTINCT physical_id) AS physical_ids, list(getvariable('place') || '/' || file) AS paths
+    FROM named JOIN shaped USING (id, physical_id) GROUP BY ALL);
 
-CREATE OR REPLACE TEMP VIEW tables AS
+CREATE OR REPLACE TEMP VIEW readable_tables AS
 FROM present_tables UNION ALL
 SELECT database, name, arg_max(id, version), flatten(list(physical_ids)), arg_max(columns, version)
 FROM archived_tables ANTI JOIN definitions USING (database, name) GROUP BY database, name;
+
+CREATE OR REPLACE TEMP VIEW tables AS
+FROM readable_tables UNION ALL
+SELECT DISTINCT ON (database, name) database, name, id, physical_ids, columns FROM definitions ANTI JOIN present_tables USING (database, name);
 
 -- Columns are found by their ids, which stay through a rename. A file from before a column was added gives its default.
 CREATE OR REPLACE TEMP MACRO fields(columns) AS
@@ -187,16 +210,21 @@ SET VARIABLE tables = (
         no_rows: 'SELECT ' || array_to_string([format('NULL::{} AS {}', c.type, identifier(c.name)) FOR c IN columns], ', ') || ' LIMIT 0',
         fields: fields(columns)
     }))), MAP {})
-    FROM tables LEFT JOIN (
+    FROM readable_tables LEFT JOIN (
         SELECT id, list(getvariable('place') || '/' || path) AS paths
-        FROM (SELECT id, unnest(physical_ids) AS physical_id FROM tables) JOIN table_files USING (physical_id) GROUP BY id) USING (id));
+        FROM (SELECT id, unnest(physical_ids) AS physical_id FROM readable_tables) JOIN table_files USING (physical_id) GROUP BY id) USING (id));
 
 -- A row gets another key in the store after a TRUNCATE, so an archive knows it by its primary key, if it has one.
+-- A value that its column cannot hold is in _fairfeed_exact, under the name that the column then had.
+CREATE OR REPLACE TEMP MACRO exact_text(name) AS format('coalesce(json_extract_string(_fairfeed_exact, {}), {}::VARCHAR, hex(_fairfeed_key))',
+    literal('/' || replace(replace(name, '~', '~0'), '/', '~1')), identifier(name));
 SET VARIABLE archived = (
     SELECT coalesce(map_from_entries(list(([database, name], versions))), MAP {}) FROM (
-        SELECT database, name, list({paths: paths, fields: fields(columns), identity: if(list_has_all([c.name FOR c IN columns], primary_key),
-            array_to_string([literal(k) || ', ' || identifier(k) || '::VARCHAR' FOR k IN primary_key], ', '), 'hex(_fairfeed_key)')} ORDER BY version DESC) AS versions
-        FROM archived_tables GROUP BY ALL));
+        SELECT database, name, list({
+            paths: paths, fields: map_concat(fields(columns), MAP {2000000005: field('_fairfeed_exact', 'VARCHAR', NULL)}), age: age,
+            identity: if(list_has_all([c.name FOR c IN columns], primary_key),
+                array_to_string([literal(k) || ', ' || exact_text(k) FOR k IN primary_key], ', '), 'hex(_fairfeed_key)')} ORDER BY version DESC) AS versions
+        FROM (SELECT *, rank() OVER (PARTITION BY database, name ORDER BY version.epoch DESC, version.ts DESC) AS age FROM archived_tables) GROUP BY ALL));
 
 CREATE OR REPLACE TEMP MACRO newest_changes(t) AS TABLE
 SELECT * EXCLUDE (_fairfeed_file, _fairfeed_path) FROM (
@@ -207,15 +235,19 @@ WHERE NOT is_cleared(_fairfeed_key, {epoch: _fairfeed_epoch, ts: _fairfeed_commi
 
 CREATE OR REPLACE TEMP MACRO rows_of(changes) AS
 format($$SELECT * EXCLUDE (_fairfeed_op, _fairfeed_commit_ts, _fairfeed_key, _fairfeed_epoch) FROM ({}) WHERE _fairfeed_op != 'delete'$$, changes);
+-- The table that had the name last has a key's row. A rename brings no rows, so that one's may be the older.
 CREATE OR REPLACE TEMP MACRO archived_changes(db, name) AS format(
-    $$SELECT * EXCLUDE (_fairfeed_identity) FROM (({}) UNION ALL BY NAME {})
-      QUALIFY row_number() OVER (PARTITION BY _fairfeed_identity ORDER BY _fairfeed_epoch DESC, _fairfeed_commit_ts DESC, _fairfeed_op = 'delete') = 1$$,
+    $$SELECT * EXCLUDE (_fairfeed_identity, _fairfeed_age, _fairfeed_exact) FROM (
+          FROM (({}) UNION ALL BY NAME {})
+          QUALIFY row_number() OVER (PARTITION BY _fairfeed_key ORDER BY _fairfeed_epoch DESC, _fairfeed_commit_ts DESC, _fairfeed_age) = 1)
+      QUALIFY row_number() OVER (
+          PARTITION BY _fairfeed_identity ORDER BY _fairfeed_age, _fairfeed_op = 'delete', _fairfeed_epoch DESC, _fairfeed_commit_ts DESC) = 1$$,
     getvariable('tables')[[db, name]]['no_rows'],
     array_to_string(list_transform(getvariable('archived')[[db, name]], lambda t, i: format(
-        $$SELECT *, [{}] AS _fairfeed_identity FROM newest_changes(getvariable('archived')[[{}, {}]][{}])$$,
-        t['identity'], literal(db), literal(name), i)), ' UNION ALL BY NAME '));
+        $$SELECT *, [{}] AS _fairfeed_identity, {} AS _fairfeed_age FROM newest_changes(getvariable('archived')[[{}, {}]][{}])$$,
+        t['identity'], t['age'], literal(db), literal(name), i)), ' UNION ALL BY NAME '));
 CREATE OR REPLACE TEMP MACRO table_query(db, name) AS CASE
-    WHEN getvariable('tables')[[db, name]] IS NULL THEN error('the view "tables" has no such table. If it has just changed, read rows.sql again')
+    WHEN getvariable('tables')[[db, name]] IS NULL THEN error('there is no such table, or some parts have yet to store its last change. Read rows.sql again')
     WHEN getvariable('archived')[[db, name]] IS NOT NULL THEN rows_of(archived_changes(db, name))
     WHEN getvariable('is_archive') OR getvariable('tables')[[db, name]]['paths'] IS NULL THEN getvariable('tables')[[db, name]]['no_rows']
     ELSE rows_of(format($$FROM newest_changes(getvariable('tables')[[{}, {}]])$$, literal(db), literal(name))) END;

@@ -14,6 +14,7 @@ import json
 import sys
 from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import cache, reduce
 from typing import Any
 
@@ -22,13 +23,12 @@ from pyspark.sql import functions as F
 from pyspark.sql.types import StructField, StructType
 
 Json = dict[str, Any]
+Name = tuple[str, str]
 # The ids and types of a file's columns.
 Layout = tuple[tuple[int, str], ...]
-# A physical id, after its table's id in an archive. There an exchanged partition leaves its rows with its former table.
-Owner = tuple[str, str]
 
 SPARK_TYPES = {"UBIGINT": "decimal(20,0)", "VARCHAR": "string", "BLOB": "binary", "TIMESTAMP": "timestamp_ntz", "TIMESTAMPTZ": "timestamp_ltz"}
-OWN_COLUMNS = ((2000000001, "VARCHAR"), (2000000002, "BIGINT"), (2000000004, "BLOB"))
+OWN_COLUMNS = ((2000000001, "VARCHAR"), (2000000002, "BIGINT"), (2000000004, "BLOB"), (2000000005, "VARCHAR"))
 
 
 def by_id(number: int) -> str:
@@ -36,12 +36,36 @@ def by_id(number: int) -> str:
     return f"_fairfeed_{number}"
 
 
-OP, COMMIT_TS, KEY = (by_id(number) for number, _ in OWN_COLUMNS)
-EPOCH, IDENTITY, RANK = "_fairfeed_epoch", "_fairfeed_identity", "_fairfeed_rank"
+OP, COMMIT_TS, KEY, EXACT = (by_id(number) for number, _ in OWN_COLUMNS)
+EPOCH, IDENTITY, AGE, RANK = "_fairfeed_epoch", "_fairfeed_identity", "_fairfeed_age", "_fairfeed_rank"
 
 
 class RowsMayBeMissing(Exception):
     """The markers do not show that the files have every row."""
+
+
+@dataclass
+class Definition:
+    """A table as one marker defines it."""
+
+    marker: Json
+    table: Json
+    # The definition before it in the same part.
+    former: Json | None
+
+    @property
+    def version(self) -> tuple[int, int]:
+        return int(self.marker["epoch"]), int(self.marker["schema"]["ts"])
+
+
+@dataclass
+class File:
+    """A file, with the definition that its marker gives its table."""
+
+    path: str
+    physical_id: str
+    marker: Json
+    definition: Definition
 
 
 class Place:
@@ -52,44 +76,37 @@ class Place:
         self.markers = needed([json.loads(line.value) for line in spark.read.text(f"{self.path}/part-*/*/*.json").collect()])
         check_chains(self.markers)
         self.is_archive = any("archive" in m for m in self.markers)
-        # The files by their owner, and then by epoch and layout.
-        self.files: dict[Owner, dict[tuple[int, Layout], list[str]]] = defaultdict(lambda: defaultdict(list))
-        by_part: dict[int, dict[str, Json]] = defaultdict(dict)
-        written_by: dict[str, Json] = {}
-        # Each owner's last definition, with its version.
-        last: dict[Owner, tuple[tuple[int, int], Json]] = {}
-        is_emptied = emptied_later(self.markers)
-        definitions = self._read_definitions()
-        for marker in self.markers:
-            tables = by_part[marker["part"]]
-            if marker.get("schema", {}).get("whole"):
-                tables.clear()
-            for file in marker.get("schema", {}).get("files", []):
-                for table in definitions[file["path"]]:
-                    tables[table["id"]] = table
-                    for physical_id in table.get("physical_ids", []):
-                        written_by[physical_id] = table
-                        owner, defined = self._owner(table, physical_id), ((int(marker["epoch"]), int(marker["schema"]["ts"])), table)
-                        last[owner] = max(defined, last.get(owner, defined), key=lambda pair: pair[0])
-            for file in (file for file in marker["files"] if not is_emptied(marker, file)):
-                table = written_by[file["physical_id"]]
-                layout = tuple((c["id"], c["type"]) for c in table["columns"])
-                self.files[self._owner(table, file["physical_id"])][int(marker["epoch"]), layout].append(f"{self.path}/{file['path']}")
-        others = [by_part[part] for part in range(1, current(self.markers)[0]["parts"])]
-        # A table is left out while some parts have come to a change of it, and others have not.
-        self.tables = {(t["database"], t["name"]): t for t in by_part[0].values() if "name" in t and all(o.get(t["id"]) == t for o in others)}
-        # An archive's definitions by name, the newest first, each with the physical ids that it was the last to have.
-        self.archived: dict[tuple[str, str], dict[tuple[tuple[int, int], str], Json]] = defaultdict(dict)
-        present = {(t["database"], t["name"]) for part in range(len(others) + 1) for t in by_part[part].values() if "name" in t}
-        for owner in sorted(self.files if self.is_archive else [], key=lambda owner: last[owner][0], reverse=True):
-            version, table = last[owner]
-            name = table["database"], table["name"]
-            self.archived[name].setdefault((version, table["id"]), {**table, "physical_ids": []})["physical_ids"].append(owner[1])
-            if name not in present:
-                self.tables.setdefault(name, table)
+        self.files: dict[str, list[File]] = defaultdict(list)
+        self.definitions: list[Definition] = []
+        parts = self._follow_chains()
+        self.tables = {name_of(t): t for tables in parts for t in tables.values() if "name" in t}
+        # Some parts have come to a change of these tables, and others have not.
+        self.unsettled = {name for name, t in self.tables.items() if any(shape_of(tables.get(t["id"])) != shape_of(t) for tables in parts)}
+        self.archived = self._group_archive() if self.is_archive else {}
+        for name, groups in self.archived.items():
+            self.tables.setdefault(name, groups[0][1])
 
-    def _owner(self, table: Json, physical_id: str) -> Owner:
-        return table["id"] if self.is_archive else "", physical_id
+    def _follow_chains(self) -> list[dict[str, Json]]:
+        """Collects the files and definitions, and returns each present part's tables by id."""
+        by_part: dict[int, dict[str, Json]] = defaultdict(dict)
+        latest: dict[tuple[int, str], Json] = {}
+        written_by: dict[str, Definition] = {}
+        is_emptied, stored = emptied_later(self.markers), self._read_definitions()
+        for marker in self.markers:
+            tables, schema = by_part[marker["part"]], marker.get("schema", {})
+            if schema.get("whole"):
+                tables.clear()
+            for table in (table for file in schema.get("files", []) for table in stored[file["path"]]):
+                tables[table["id"]] = table
+                if "name" in table:
+                    definition = Definition(marker, table, latest.get((marker["part"], table["id"])))
+                    latest[marker["part"], table["id"]] = table
+                    self.definitions.append(definition)
+                    written_by.update(dict.fromkeys(table["physical_ids"], definition))
+            for file in (file for file in marker["files"] if not is_emptied(marker, file)):
+                physical_id = file["physical_id"]
+                self.files[physical_id].append(File(f"{self.path}/{file['path']}", physical_id, marker, written_by[physical_id]))
+        return [by_part[part] for part in range(current(self.markers)[0]["parts"])]
 
     def _read_definitions(self) -> dict[str, list[Json]]:
         paths = [f"{self.path}/{file['path']}" for m in self.markers for file in m.get("schema", {}).get("files", [])]
@@ -98,38 +115,74 @@ class Place:
             found["/".join(path.split("/")[-3:])].append(without_source(json.loads(line)))
         return found
 
+    def _group_archive(self) -> dict[Name, list[tuple[tuple[int, int], Json, list[File]]]]:
+        """Returns each name's files by their version and the definition that they are read by, the newest first.
+
+        A file belongs to the last definition in which its table had the file's physical id. But if a later reload has given
+        the table other columns, the file keeps those from before it. With no key, nothing tells the rows that a reload has
+        moved from their copies. So those are a table of their own.
+        """
+        last: dict[tuple[str, str], Definition] = {}
+        reloads: dict[str, list[Definition]] = defaultdict(list)
+        for d in sorted(self.definitions, key=lambda d: d.version):
+            last.update({(d.table["id"], physical_id): d for physical_id in d.table["physical_ids"]})
+            for physical_id in d.table.get("reloaded", []):
+                reloads[physical_id].append(d)
+        groups: dict[tuple[Name, tuple[int, int], bool, int], tuple[Json, list[File]]] = {}
+        for file in (file for files in self.files.values() for file in files):
+            owner = last[file.definition.table["id"], file.physical_id]
+            database, name = name_of(owner.table)
+            moved = any(file.physical_id not in d.table["physical_ids"] and d.version > owner.version for d in reloads[file.physical_id])
+            if moved and not owner.table["primary_key"]:
+                name += "_archived"
+            table = kept_definition(file, reloads[file.physical_id]) or owner.table
+            groups.setdefault(((database, name), owner.version, table is owner.table, id(table)), (table, []))[1].append(file)
+        archived: dict[Name, list[tuple[tuple[int, int], Json, list[File]]]] = defaultdict(list)
+        for key in sorted(groups, reverse=True):
+            archived[key[0]].append((key[1], *groups[key]))
+        return archived
+
     def rows(self, database: str, name: str) -> DataFrame:
         """Returns a table's current rows. It fails if the sink has left one out."""
         table = self.tables[database, name]
-        newest = self._newest_changes(table)
-        if self.archived[database, name]:
-            kept = [self._newest_changes(t).withColumn(IDENTITY, identity(t)) for t in self.archived[database, name].values()]
-            by_version = Window.partitionBy(IDENTITY).orderBy(F.desc(EPOCH), F.desc(COMMIT_TS), F.col(OP) == "delete")
-            newest = reduce(lambda a, b: a.unionByName(b, allowMissingColumns=True), kept, newest.limit(0))
-            newest = newest.withColumn(RANK, F.row_number().over(by_version)).where(F.col(RANK) == 1)
-        return newest.where(F.col(OP) != "delete").drop(OP, COMMIT_TS, KEY, EPOCH, IDENTITY, RANK)
+        if (database, name) in self.unsettled:
+            raise RowsMayBeMissing(f"some parts have yet to store the last change of {database}.{name}; make a new Place")
+        files = [] if self.is_archive else [file for physical_id in table["physical_ids"] for file in self.files[physical_id]]
+        newest = self._newest_changes(table, files)
+        groups = self.archived.get((database, name), [])
+        versions = [version for version, _, _ in groups]
+        for version, definition, kept in groups:
+            changes = self._newest_changes(definition, kept)
+            newest = newest.unionByName(changes.withColumns({IDENTITY: identity(definition), AGE: F.lit(versions.index(version))}), allowMissingColumns=True)
+        if groups:
+            newest = first_of_each(newest, KEY, F.desc(EPOCH), F.desc(COMMIT_TS), F.col(AGE))
+        self._check_none_left_out(table, {*table["physical_ids"], *(file.physical_id for _, _, kept in groups for file in kept)}, newest)
+        if groups:
+            # The table that had the name last has a key's row. A rename brings no rows, so that one's may be the older.
+            newest = first_of_each(newest, IDENTITY, F.col(AGE), F.col(OP) == "delete", F.desc(EPOCH), F.desc(COMMIT_TS))
+        return newest.where(F.col(OP) != "delete").drop(OP, COMMIT_TS, KEY, EXACT, EPOCH, IDENTITY, AGE)
 
-    def _newest_changes(self, table: Json) -> DataFrame:
+    def _newest_changes(self, table: Json, files: list[File]) -> DataFrame:
         """Returns each key's last change, unless that is cleared."""
         columns = table["columns"]
         alike: dict[tuple[int, Layout], list[str]] = defaultdict(list)
-        for physical_id in table["physical_ids"]:
-            for kind, paths in self.files[self._owner(table, physical_id)].items():
-                alike[kind] += paths
+        for file in files:
+            alike[int(file.marker["epoch"]), self._layout(file)].append(file.path)
         changes = [self._changes(columns, epoch, layout, paths) for (epoch, layout), paths in alike.items()]
-        left_out = self._left_out(table)
-        if left_out:
-            changes.append(self.spark.createDataFrame(left_out, f"{KEY} binary, epoch long, {COMMIT_TS} long, {OP} string"))
-        types = [(by_id(c["id"]), c["type"]) for c in columns] + [(by_id(number), kind) for number, kind in OWN_COLUMNS] + [("epoch", "BIGINT")]
+        types = [(by_id(c["id"]), c["type"]) for c in columns] + [(by_id(number), kind) for number, kind in OWN_COLUMNS] + [(EPOCH, "BIGINT")]
         nothing = self.spark.range(0).select(*(F.lit(None).cast(spark_type(kind)).alias(name) for name, kind in types))
-        newest = reduce(lambda a, b: a.unionByName(b, allowMissingColumns=True), changes, nothing)
+        newest = reduce(DataFrame.unionByName, changes, nothing)
         if changes:
-            by_version = Window.partitionBy(KEY).orderBy(F.desc("epoch"), F.desc(COMMIT_TS), F.col(OP) == "left out")
-            newest = self._drop_cleared(newest.withColumn("rank", F.row_number().over(by_version)).where("rank = 1"))
-            # An error inside the query would not do, since a filter or a limit can skip it.
-            if left_out and not newest.where(F.col(OP) == "left out").isEmpty():
-                raise RowsMayBeMissing(f"a row of {table['database']}.{table['name']} was refused; write or delete it")
-        return newest.select(*(F.col(by_id(c["id"])).alias(c["name"]) for c in columns), OP, COMMIT_TS, KEY, F.col("epoch").alias(EPOCH))
+            newest = self._drop_cleared(first_of_each(newest, KEY, F.desc(EPOCH), F.desc(COMMIT_TS)))
+        return newest.select(*(F.col(by_id(c["id"])).alias(c["name"]) for c in columns), OP, COMMIT_TS, KEY, EXACT, EPOCH)
+
+    def _layout(self, file: File) -> Layout:
+        """A marker that defines a table may also list files from before that DDL, so those must say which columns they have."""
+        columns = file.definition.table["columns"]
+        if file.marker is not file.definition.marker:
+            return tuple((c["id"], c["type"]) for c in columns)
+        own = dict(self.spark.read.parquet(file.path).dtypes)
+        return tuple((c["id"], own[c["name"]]) for c in columns if c["name"] in own)
 
     def _changes(self, columns: list[Json], epoch: int, layout: Layout, paths: list[str]) -> DataFrame:
         """Reads files of one layout by their columns' ids, and gives their rows the present columns."""
@@ -140,11 +193,18 @@ class Place:
         files = self.spark.read.schema(schema).option("datetimeRebaseMode", "CORRECTED").parquet(*paths)
         present = dict(layout)
         values = ((F.col(by_id(c["id"])) if c["id"] in present else default(c)).cast(spark_type(c["type"])).alias(by_id(c["id"])) for c in columns)
-        return files.select(*values, OP, COMMIT_TS, KEY, F.lit(epoch).cast("long").alias("epoch"))
+        return files.select(*values, OP, COMMIT_TS, KEY, EXACT, F.lit(epoch).cast("long").alias(EPOCH))
 
-    def _left_out(self, table: Json) -> list[tuple[bytes, int, int, str]]:
-        changes = ((m, c) for m in self.markers for c in m.get("left_out", []) if c["physical_id"] in table["physical_ids"])
-        return [(base64.b64decode(c["key"]), int(m["epoch"]), int(c["commit_ts"]), "left out") for m, c in changes]
+    def _check_none_left_out(self, table: Json, physical_ids: set[str], newest: DataFrame) -> None:
+        """An error inside the query would not do, since a filter or a limit can skip it. A row of the same version is one that a later try did deliver."""
+        changes = ((m, c) for m in self.markers for c in m.get("left_out", []) if c["physical_id"] in physical_ids)
+        refused = [(base64.b64decode(c["key"]), int(m["epoch"]), int(c["commit_ts"]), "left out") for m, c in changes]
+        if not refused:
+            return
+        left_out = self._drop_cleared(self.spark.createDataFrame(refused, f"{KEY} binary, {EPOCH} long, {COMMIT_TS} long, {OP} string"))
+        latest = first_of_each(left_out.unionByName(newest.select(*left_out.columns)), KEY, F.desc(EPOCH), F.desc(COMMIT_TS), F.col(OP) == "left out")
+        if not latest.where(F.col(OP) == "left out").isEmpty():
+            raise RowsMayBeMissing(f"a row of {table['database']}.{table['name']} was refused; write or delete it")
 
     def _drop_cleared(self, rows: DataFrame) -> DataFrame:
         ranges = [
@@ -154,8 +214,34 @@ class Place:
         ]
         clears = self.spark.createDataFrame(ranges, "first binary, last binary, part int, parts int, clear_epoch long, before_ts long")
         covers = f"""{KEY} >= first AND (length(last) = 0 OR {KEY} < last) AND crc32({KEY}) % parts = part
-            AND (epoch < clear_epoch OR epoch = clear_epoch AND {COMMIT_TS} < before_ts)"""
+            AND ({EPOCH} < clear_epoch OR {EPOCH} = clear_epoch AND {COMMIT_TS} < before_ts)"""
         return rows.join(F.broadcast(clears), F.expr(covers), "left_anti")
+
+
+def first_of_each(rows: DataFrame, key: str, *order: Column) -> DataFrame:
+    return rows.withColumn(RANK, F.row_number().over(Window.partitionBy(key).orderBy(*order))).where(F.col(RANK) == 1).drop(RANK)
+
+
+def name_of(table: Json) -> Name:
+    return table["database"], table["name"]
+
+
+def shape_of(table: Json | None) -> list[Any]:
+    """Returns what the parts must agree on."""
+    return [(table or {}).get(field) for field in ("database", "name", "physical_ids", "columns")]
+
+
+def kept_definition(file: File, reloads: list[Definition]) -> Json | None:
+    """Returns the definition before the first reload that has followed a file and changed its table's columns, if any has."""
+    part, epoch = file.marker["part"], int(file.marker["epoch"])
+
+    def applies(d: Definition) -> bool:
+        follows = d.marker["sequence"] > file.marker["sequence"] if d.marker["part"] == part else d.marker["part"] == 0 and d.version[0] > epoch
+        changes = d.former is not None and {c["id"] for c in d.former["columns"]} != {c["id"] for c in d.table["columns"]}
+        return follows and changes and d.table["id"] == file.definition.table["id"]
+
+    first = min(filter(applies, reloads), key=lambda d: (d.version[0], d.marker["part"] != part, d.marker["sequence"]), default=None)
+    return first.former if first else None
 
 
 def without_source(table: Json) -> Json:
@@ -167,9 +253,17 @@ def without_source(table: Json) -> Json:
 def identity(table: Json) -> Column:
     """A row gets another key in the store after a TRUNCATE, so an archive knows it by its primary key, if it has one."""
     names: list[str] = table["primary_key"]
-    if not names or not set(names) <= {c["name"] for c in table["columns"]}:
+    types = {c["name"]: c["type"] for c in table["columns"]}
+    if not names or not set(names) <= types.keys():
         return F.array(F.hex(KEY))
-    return F.array(*(text for name in names for text in (F.lit(name), F.col("`" + name.replace("`", "``") + "`").cast("string"))))
+
+    def exact_text(name: str) -> Column:
+        """A value that its column cannot hold is in EXACT, under the name that the column then had. A local time may stand for two."""
+        value = F.col("`" + name.replace("`", "``") + "`")
+        text = (F.unix_micros(value) if types[name] == "TIMESTAMPTZ" else value).cast("string")
+        return F.coalesce(F.from_json(EXACT, "map<string, string>")[name], text, F.hex(KEY))
+
+    return F.array(*(text for name in names for text in (F.lit(name), exact_text(name))))
 
 
 def spark_type(stored: str) -> str:

@@ -587,6 +587,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [The readers left out a table that one part had altered](table-vanishes-between-parts.md)
+- [Spark read an added column's default as NULL](spark-loses-added-default.md)
+- [The readers merged an archive's rows whose keys looked alike](archive-readers-merge-distinct-keys.md)
+- [The readers gave a kept row the default of a converted column](archive-files-lose-converted-column.md)
+- [A marker left out an archived table's last name](summed-marker-hides-last-name.md)
+- [The readers preferred a dropped table's rows to the present ones](archive-prefers-dropped-rows.md)
 - [A compacted Iceberg snapshot had the columns of a later time](compacted-snapshot-has-later-columns.md)
 - [A deleted document could show again while an OpenSearch sink repeated its changes](deleted-document-returns-in-a-replay.md)
 - [A distant PostgreSQL lags 25 s when its sink moves](distant-postgres-lags-more.md)
@@ -841,6 +847,21 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Replicas
 
+- [A swap stopped at a row that a virtual column could not compute](swap-stops-at-virtual-column.md)
+- [A swap's copy never outlasted a balancer's idle limit](swap-never-outlasts-a-balancer.md)
+- [A swap of three statements dropped a reader's columns and indexes](three-renames-drop-additions.md)
+- [An older URI made a mirror of an archive](destination-forgets-it-is-an-archive.md)
+- [An archive kept a truncated partition that it did not skip](archive-ignores-truncated-partition.md)
+- [A restored archive stopped at a table that it had set aside before](restored-archive-stops.md)
+- [An archive stopped at a definition that its kept rows did not fit](kept-rows-refuse-a-ddl.md)
+- [An archive doubled the rows that a reorganization moved](archive-doubles-moved-rows.md)
+- [A reader's view followed an archive's rows when they were set aside](archive-view-stays-behind.md)
+- [An adopted archive's values moved to another column](adopted-archive-shifts-columns.md)
+- [An archive's kept rows lost a column that was converted or withheld](archive-loses-a-column.md)
+- [An online schema change emptied an archive](online-change-empties-archive.md)
+- [A seek back or a takeover emptied an archive](seek-back-empties-archive.md)
+- [An archive had a rotated table's rows twice](rotated-archive-has-rows-twice.md)
+- [A swap emptied the dropped table that an archive had kept](swap-empties-dropped-table.md)
 - [Many tables outran a replica that was 3 ms away](many-tables-outrun-replica.md)
 - [A replica's own commit outgrew the server's locks](own-batch-outgrows-lock-table.md)
 - [A replica killed its own long `ALTER` at each try](long-ddl-is-killed-at-each-try.md)

@@ -1295,24 +1295,31 @@ class Table(_message.Message):
     def __init__(self, id: _Optional[int] = ..., database: _Optional[str] = ..., name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., virtual_columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., indexes: _Optional[_Iterable[_Union[Index, _Mapping]]] = ..., handle: _Optional[_Union[Table.Handle, str]] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., charset: _Optional[str] = ..., collation: _Optional[str] = ..., comment: _Optional[str] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ["after", "before", "emptied", "emptied_partitions", "old_rows", "overwritten", "replaced", "snapshot"]
+    __slots__ = ["after", "before", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot"]
+    class Removal(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
     AFTER_FIELD_NUMBER: _ClassVar[int]
     BEFORE_FIELD_NUMBER: _ClassVar[int]
+    DROP: TableChange.Removal
     EMPTIED_FIELD_NUMBER: _ClassVar[int]
     EMPTIED_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     OLD_ROWS_FIELD_NUMBER: _ClassVar[int]
     OVERWRITTEN_FIELD_NUMBER: _ClassVar[int]
+    REMOVAL_FIELD_NUMBER: _ClassVar[int]
+    REMOVAL_UNSPECIFIED: TableChange.Removal
     REPLACED_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATE: TableChange.Removal
     after: Table
     before: Table
     emptied: bool
     emptied_partitions: _containers.RepeatedScalarFieldContainer[int]
     old_rows: bool
     overwritten: bool
+    removal: TableChange.Removal
     replaced: bool
     snapshot: bool
-    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ...) -> None: ...
+    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ...) -> None: ...
 
 class Tables(_message.Message):
     __slots__ = ["more", "tables"]

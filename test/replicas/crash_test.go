@@ -78,6 +78,21 @@ var crashCases = map[string]func(*replica) crashCase{
 			"SELECT id FROM @.old UNION ALL SELECT count(*) FROM information_schema.tables WHERE table_schema = '@'", map[uint64]string{19: "1 3", 20: "1 3", 21: "1 3"},
 		}
 	},
+	"an archive's rows are copied aside": func(r *replica) crashCase {
+		t := r.plain(1, "t")
+		r.loadArchive(t)
+		r.addToTable()
+		r.atLast = func() { r.expectAside("id, n", "1:4711 2:20") }
+		return crashCase{[]batch{rewrite(20, t, t.converted(), t.converted().put(2, "20"))}, "SELECT id FROM @.seen", map[uint64]string{15: "1 2", 20: "2"}}
+	},
+	"an archive's table is swapped out and dropped": func(r *replica) crashCase {
+		t, next := r.plain(1, "t"), r.plain(2, "next")
+		r.loadArchive(t, next)
+		r.addToTable()
+		r.deliver(ddl(20, t, t.renamed("old"), next, next.renamed("t")))
+		r.atLast = func() { r.expectAside("id, n", "1:4711 2:20") }
+		return crashCase{[]batch{removal(21, t.renamed("old"), table{}), at(22, next.put(3, 3))}, allRows, map[uint64]string{20: "", 21: "", 22: "3:3"}}
+	},
 	"a column is converted": func(r *replica) crashCase {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1))
@@ -172,6 +187,8 @@ func (r *replica) crashAfter(fuse *fuse, commit int64, setUp func(*replica) cras
 	}
 	r.deliver(at(40))
 	r.expect(c.query, c.states[c.batches[len(c.batches)-1].ts])
-	r.expect(shownWatermark, "40")
+	if r.expect(shownWatermark, "40"); r.atLast != nil {
+		r.atLast()
+	}
 	return crashed
 }

@@ -37,6 +37,8 @@ type replica struct {
 	flaw error
 	// ended counts the DDLs among a batch's steps that would have ended a window.
 	ended int
+	// atLast, unless nil, is a crash case's last check.
+	atLast func()
 
 	// The present generation's stream lists some tables as of fromTS, and then brings batches.
 	fromTS  uint64

@@ -37,6 +37,16 @@ var restoreCases = map[string]func(*replica){
 		r.expect("SELECT m, n FROM @.t", "2:3")
 	},
 
+	"rows are set aside again after a restore": func(r *replica) {
+		t := r.plain(1, "t")
+		r.loadArchive(t)
+		r.restoreProgressAfter(rewrite(20, t, t.converted(), t.converted().put(2, "20")))
+		r.exec("DROP TABLE @.t; " + plainTable + "; INSERT INTO @.t VALUES (1, 4711), (2, 20)")
+		r.deliver(at(muchLater))
+		r.expectWhole("2:20")
+		r.expectAside("id, n", "1:4711 1:4711 2:20 2:20")
+	},
+
 	"unlike tables stop the sink until they are renamed": func(r *replica) {
 		t, spare := r.plain(1, "t"), r.plain(2, "spare").converted()
 		r.load([]table{t, spare}, t.put(1, 1), spare.put(2, "b"))

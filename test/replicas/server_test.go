@@ -41,6 +41,7 @@ func TestRules(t *testing.T) {
 			s.run(t, "verify", verifyCases, true)
 			s.run(t, "audit", auditCases, true)
 			s.run(t, "swaps", swapCases, true)
+			s.run(t, "archives", archiveCases, true)
 			s.run(t, "rows", rowCases, true)
 			s.run(t, "values", valueCases, true)
 			s.run(t, "limits", limitCases, true)

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -20,7 +21,7 @@ func (r *replica) addToTable() {
 func (r *replica) expectAdditions() {
 	r.Helper()
 	r.expect("SELECT id FROM @.seen", must(r.ask(r.db, "SELECT id FROM @.t")))
-	r.expect(r.either("SELECT table_name FROM information_schema.statistics WHERE table_schema = '@' AND index_name = 'mine'",
+	r.expect(r.either("SELECT table_name FROM information_schema.statistics WHERE table_schema = '@' AND index_name = 'mine' AND table_name NOT LIKE '%archived%'",
 		"SELECT tablename FROM pg_indexes WHERE schemaname = '@' AND indexname = 'mine'"), "t")
 }
 
@@ -80,6 +81,50 @@ var swapCases = map[string]func(*replica){
 		r.expectWhole("2:7:0 3:7:0")
 		r.expect("SELECT * FROM @.old", "1:1")
 		r.expect(allTables, "old t")
+	},
+
+	"both tables keep theirs through a swap of three statements": func(r *replica) {
+		t, next := r.plain(1, "t"), r.plain(2, "next")
+		r.load([]table{t, next}, t.put(1, 1), next.put(2, 2))
+		r.addToTable()
+		r.exec("ALTER TABLE @.next ADD checked integer DEFAULT 7")
+		r.deliver(ddl(20, t, t.renamed("spare")), ddl(21, next, next.renamed("t")), ddl(22, t.renamed("spare"), t.renamed("next")))
+		r.expectWhole("2:2")
+		r.expectAdditions()
+		r.expect("SELECT id, checked FROM @.next", "1:7")
+		r.expect(allTables, "next t")
+	},
+
+	"the copy is divided, and takes each row once": func(r *replica) {
+		t := r.plain(1, "t")
+		next := r.table(2, "next", 2, text("s", "utf8mb4_bin"), number("id"))
+		var rows []change.Change
+		for id := range 300 {
+			rows = append(rows, next.put(strconv.Itoa(id%3), id))
+		}
+		r.load([]table{t, next}, rows...)
+		r.addToTable()
+		counter := r.newFuse(r.T)
+		r.via = counter.address
+		r.deliver(ddl(20, t, table{}, next, next.renamed("t")))
+		r.expect("SELECT count(*), count(DISTINCT id) FROM @.t", "300:300")
+		if statements := counter.requested("WHERE TRUE AND"); statements < 5 {
+			r.Errorf("%d statements have copied a part of the rows", statements)
+		}
+	},
+
+	"the copy takes a row that a virtual column cannot compute": func(r *replica) {
+		if r.kind == postgreSQL {
+			r.Skip("it has no virtual columns")
+		}
+		t, next := r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin")), r.plain(2, "next")
+		t = t.edit(func(t *fairfeedv1.Table) {
+			t.VirtualColumns = []*fairfeedv1.Column{{Id: 3, Position: 2, Name: "v", Type: fairfeedv1.Column_INT, Nullable: true, GeneratedExpression: "`s`"}}
+		})
+		r.load([]table{t, next}, t.put(1, "XL"))
+		r.addToTable()
+		r.deliver(ddl(20, t, t.renamed("old"), next, next.renamed("t")))
+		r.expect("SELECT id, s FROM @.old", "1:XL")
 	},
 
 	// Each name has the rows of the table that it has at the source. Whichever is named t has the additions.

@@ -11,15 +11,25 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink"
 )
 
-// archiveFlags returns those of the chapter in which the copy has other names, and keeps the last state of every row.
+// archiveFlags returns those of the chapters in which the copy is an archive. In the first it has other names, and keeps the last state of every row.
 func (r *trial) archiveFlags() string {
-	if r.chapter != "archives" {
+	if r.chapter != "archives" && r.chapter != "purges" {
 		return ""
 	}
 	if !must(sink.Parse(r.uri)).Traits().Archives {
 		r.t.Skip("it keeps no rows")
 	}
-	r.kept = map[string]string{}
+	if r.chapter == "purges" {
+		return "--skip delete"
+	}
+	last := map[string]string{}
+	r.kept = func(lines []string) []string {
+		for _, line := range lines {
+			line = strings.Replace("x_"+line, "x_p ", "pieces ", 1)
+			last[rowName(line)] = line
+		}
+		return slices.Collect(maps.Values(last))
+	}
 	return fmt.Sprintf("--route '%[1]s.p=%[1]s.pieces' --route '%[1]s.*={database}.x_{table}' --skip delete,truncate,drop", r.database)
 }
 
@@ -30,11 +40,7 @@ func (r *trial) expected(lines []string) []string {
 	if r.kept == nil {
 		return lines
 	}
-	for _, line := range lines {
-		line = strings.Replace("x_"+line, "x_p ", "pieces ", 1)
-		r.kept[strings.Fields(line)[0]+idCell.FindString(line)] = line
-	}
-	return slices.Collect(maps.Values(r.kept))
+	return r.kept(lines)
 }
 
 func (r *trial) playArchives() {

@@ -57,8 +57,8 @@ type trial struct {
 	*tripwire
 	// dir is the sinks' --sink-dir.
 	dir, chapter string
-	// kept is set if the copy is an archive. It has the last line of each row that the source has had.
-	kept map[string]string
+	// kept is set if the copy is an archive. It gives that one's lines for the source's.
+	kept func([]string) []string
 	// wrong has what the oracle has found.
 	wrong []string
 }
@@ -66,7 +66,7 @@ type trial struct {
 var chapters = map[string]func(*trial){
 	"ddls": (*trial).playDDLs, "reloads": (*trial).playReloads, "seeks": (*trial).playSeeks, "imports": (*trial).playImports,
 	"crashes": (*trial).playCrashes, "late": (*trial).playLateWriters, "refusals": (*trial).playRefusals, "restores": (*trial).playRestores,
-	"archives": (*trial).playArchives,
+	"archives": (*trial).playArchives, "purges": (*trial).playPurges,
 }
 
 func TestEverySinkConforms(t *testing.T) {

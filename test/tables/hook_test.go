@@ -147,6 +147,10 @@ func (c *jsonCopy) apply(row jsonRow) {
 	for _, column := range table.Columns {
 		stored.cells[column.Id] = jsonCell(row.Row[column.Name])
 	}
+	if c.isArchive { // It goes by the primary key, since a row may come again under another key in the store.
+		id := table.Columns[0].Id
+		maps.DeleteFunc(table.rows, func(_ string, other storedRow) bool { return other.cells[id] == stored.cells[id] })
+	}
 	if table.rows[string(row.Key)] = stored; row.Op == "delete" {
 		delete(table.rows, string(row.Key))
 	}

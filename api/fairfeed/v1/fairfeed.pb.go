@@ -765,6 +765,56 @@ func (Row_Op) EnumDescriptor() ([]byte, []int) {
 	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51, 0}
 }
 
+type TableChange_Removal int32
+
+const (
+	// No rows are known to be destroyed. Any that are emptied may have been moved or converted, or are no longer followed.
+	TableChange_REMOVAL_UNSPECIFIED TableChange_Removal = 0
+	TableChange_TRUNCATE            TableChange_Removal = 1
+	TableChange_DROP                TableChange_Removal = 2
+)
+
+// Enum value maps for TableChange_Removal.
+var (
+	TableChange_Removal_name = map[int32]string{
+		0: "REMOVAL_UNSPECIFIED",
+		1: "TRUNCATE",
+		2: "DROP",
+	}
+	TableChange_Removal_value = map[string]int32{
+		"REMOVAL_UNSPECIFIED": 0,
+		"TRUNCATE":            1,
+		"DROP":                2,
+	}
+)
+
+func (x TableChange_Removal) Enum() *TableChange_Removal {
+	p := new(TableChange_Removal)
+	*p = x
+	return p
+}
+
+func (x TableChange_Removal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TableChange_Removal) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[13].Descriptor()
+}
+
+func (TableChange_Removal) Type() protoreflect.EnumType {
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[13]
+}
+
+func (x TableChange_Removal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TableChange_Removal.Descriptor instead.
+func (TableChange_Removal) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
+}
+
 // What follows the table's or partition's id in a row's key.
 type Table_Handle int32
 
@@ -802,11 +852,11 @@ func (x Table_Handle) String() string {
 }
 
 func (Table_Handle) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[13].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[14].Descriptor()
 }
 
 func (Table_Handle) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[13]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[14]
 }
 
 func (x Table_Handle) Number() protoreflect.EnumNumber {
@@ -936,11 +986,11 @@ func (x Column_Type) String() string {
 }
 
 func (Column_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[14].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[15].Descriptor()
 }
 
 func (Column_Type) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[14]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[15]
 }
 
 func (x Column_Type) Number() protoreflect.EnumNumber {
@@ -991,11 +1041,11 @@ func (x Partitioning_Method) String() string {
 }
 
 func (Partitioning_Method) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[15].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[16].Descriptor()
 }
 
 func (Partitioning_Method) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[15]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[16]
 }
 
 func (x Partitioning_Method) Number() protoreflect.EnumNumber {
@@ -1041,11 +1091,11 @@ func (x LossForecast_Verdict) String() string {
 }
 
 func (LossForecast_Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_fairfeed_v1_fairfeed_proto_enumTypes[16].Descriptor()
+	return file_fairfeed_v1_fairfeed_proto_enumTypes[17].Descriptor()
 }
 
 func (LossForecast_Verdict) Type() protoreflect.EnumType {
-	return &file_fairfeed_v1_fairfeed_proto_enumTypes[16]
+	return &file_fairfeed_v1_fairfeed_proto_enumTypes[17]
 }
 
 func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
@@ -6492,7 +6542,9 @@ type TableChange struct {
 	// A flashback or a restore has put another version of the table in its place. It is emptied, and the snapshot stands in for that commit's changes.
 	Replaced bool `protobuf:"varint,7,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Only for a Kafka sink with readers=events: a snapshot would have no new rows, and is left out.
-	OldRows       bool `protobuf:"varint,8,opt,name=old_rows,json=oldRows,proto3" json:"old_rows,omitempty"`
+	OldRows bool `protobuf:"varint,8,opt,name=old_rows,json=oldRows,proto3" json:"old_rows,omitempty"`
+	// The statement that has destroyed the rows of the table or partitions that after lacks.
+	Removal       TableChange_Removal `protobuf:"varint,9,opt,name=removal,proto3,enum=fairfeed.v1.TableChange_Removal" json:"removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6581,6 +6633,13 @@ func (x *TableChange) GetOldRows() bool {
 		return x.OldRows
 	}
 	return false
+}
+
+func (x *TableChange) GetRemoval() TableChange_Removal {
+	if x != nil {
+		return x.Removal
+	}
+	return TableChange_REMOVAL_UNSPECIFIED
 }
 
 // The definition of one of TiDB's tables, with only what SQL can see.
@@ -8976,7 +9035,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xa1\x02\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x99\x03\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
@@ -8985,7 +9044,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12 \n" +
 	"\voverwritten\x18\x06 \x01(\bR\voverwritten\x12\x1a\n" +
 	"\breplaced\x18\a \x01(\bR\breplaced\x12\x19\n" +
-	"\bold_rows\x18\b \x01(\bR\aoldRows\"\xd5\x03\n" +
+	"\bold_rows\x18\b \x01(\bR\aoldRows\x12:\n" +
+	"\aremoval\x18\t \x01(\x0e2 .fairfeed.v1.TableChange.RemovalR\aremoval\":\n" +
+	"\aRemoval\x12\x17\n" +
+	"\x13REMOVAL_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bTRUNCATE\x10\x01\x12\b\n" +
+	"\x04DROP\x10\x02\"\xd5\x03\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
 	"\bdatabase\x18\x02 \x01(\tR\bdatabase\x12\x12\n" +
@@ -9238,7 +9302,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 	return file_fairfeed_v1_fairfeed_proto_rawDescData
 }
 
-var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
+var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
 var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
@@ -9254,255 +9318,257 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(Edit_Brings)(0),                    // 10: fairfeed.v1.Edit.Brings
 	(Change_Op)(0),                      // 11: fairfeed.v1.Change.Op
 	(Row_Op)(0),                         // 12: fairfeed.v1.Row.Op
-	(Table_Handle)(0),                   // 13: fairfeed.v1.Table.Handle
-	(Column_Type)(0),                    // 14: fairfeed.v1.Column.Type
-	(Partitioning_Method)(0),            // 15: fairfeed.v1.Partitioning.Method
-	(LossForecast_Verdict)(0),           // 16: fairfeed.v1.LossForecast.Verdict
-	(*KeyRange)(nil),                    // 17: fairfeed.v1.KeyRange
-	(*Keys)(nil),                        // 18: fairfeed.v1.Keys
-	(*PartKeys)(nil),                    // 19: fairfeed.v1.PartKeys
-	(*SubscriptionSpec)(nil),            // 20: fairfeed.v1.SubscriptionSpec
-	(*ListChange)(nil),                  // 21: fairfeed.v1.ListChange
-	(*Subscription)(nil),                // 22: fairfeed.v1.Subscription
-	(*Lack)(nil),                        // 23: fairfeed.v1.Lack
-	(*Part)(nil),                        // 24: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 25: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 26: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 27: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 28: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 29: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 30: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 31: fairfeed.v1.ShardStatus
-	(*VerifySubscriptionRequest)(nil),   // 32: fairfeed.v1.VerifySubscriptionRequest
-	(*Verification)(nil),                // 33: fairfeed.v1.Verification
-	(*Difference)(nil),                  // 34: fairfeed.v1.Difference
-	(*ClaimSubscriptionsRequest)(nil),   // 35: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 36: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 37: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 38: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 39: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 40: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 41: fairfeed.v1.ChangeSubscriptionRequest
-	(*Effects)(nil),                     // 42: fairfeed.v1.Effects
-	(*Rules)(nil),                       // 43: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 44: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 45: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 46: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 47: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 48: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 49: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 50: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 51: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 52: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 53: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 54: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 55: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 56: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 57: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 58: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 59: fairfeed.v1.Changes
-	(*Change)(nil),                      // 60: fairfeed.v1.Change
-	(*Transactions)(nil),                // 61: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 62: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 63: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 64: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 65: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 66: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 67: fairfeed.v1.Rows
-	(*Row)(nil),                         // 68: fairfeed.v1.Row
-	(*Value)(nil),                       // 69: fairfeed.v1.Value
-	(*Tables)(nil),                      // 70: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 71: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 72: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 73: fairfeed.v1.Table
-	(*Column)(nil),                      // 74: fairfeed.v1.Column
-	(*Index)(nil),                       // 75: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 76: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 77: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 78: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 79: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 80: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 81: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 82: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 83: fairfeed.v1.PullerStatus
-	(*ZoneTraffic)(nil),                 // 84: fairfeed.v1.ZoneTraffic
-	(*Headroom)(nil),                    // 85: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 86: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 87: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 88: fairfeed.v1.QueueStatus
-	(*Effects_Scope)(nil),               // 89: fairfeed.v1.Effects.Scope
-	(*FormerDivision_Acknowledged)(nil), // 90: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 91: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 92: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 93: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 94: google.protobuf.Timestamp
+	(TableChange_Removal)(0),            // 13: fairfeed.v1.TableChange.Removal
+	(Table_Handle)(0),                   // 14: fairfeed.v1.Table.Handle
+	(Column_Type)(0),                    // 15: fairfeed.v1.Column.Type
+	(Partitioning_Method)(0),            // 16: fairfeed.v1.Partitioning.Method
+	(LossForecast_Verdict)(0),           // 17: fairfeed.v1.LossForecast.Verdict
+	(*KeyRange)(nil),                    // 18: fairfeed.v1.KeyRange
+	(*Keys)(nil),                        // 19: fairfeed.v1.Keys
+	(*PartKeys)(nil),                    // 20: fairfeed.v1.PartKeys
+	(*SubscriptionSpec)(nil),            // 21: fairfeed.v1.SubscriptionSpec
+	(*ListChange)(nil),                  // 22: fairfeed.v1.ListChange
+	(*Subscription)(nil),                // 23: fairfeed.v1.Subscription
+	(*Lack)(nil),                        // 24: fairfeed.v1.Lack
+	(*Part)(nil),                        // 25: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 26: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 27: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 28: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 29: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 30: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 31: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 32: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 33: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 34: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 35: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 36: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 37: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 38: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 39: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 40: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 41: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 42: fairfeed.v1.ChangeSubscriptionRequest
+	(*Effects)(nil),                     // 43: fairfeed.v1.Effects
+	(*Rules)(nil),                       // 44: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 45: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 46: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 47: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 48: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 49: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 50: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 51: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 52: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 53: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 54: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 55: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 56: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 57: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 58: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 59: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 60: fairfeed.v1.Changes
+	(*Change)(nil),                      // 61: fairfeed.v1.Change
+	(*Transactions)(nil),                // 62: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 63: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 64: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 65: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 66: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 67: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 68: fairfeed.v1.Rows
+	(*Row)(nil),                         // 69: fairfeed.v1.Row
+	(*Value)(nil),                       // 70: fairfeed.v1.Value
+	(*Tables)(nil),                      // 71: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 72: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 73: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 74: fairfeed.v1.Table
+	(*Column)(nil),                      // 75: fairfeed.v1.Column
+	(*Index)(nil),                       // 76: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 77: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 78: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 79: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 80: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 81: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 82: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 83: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 84: fairfeed.v1.PullerStatus
+	(*ZoneTraffic)(nil),                 // 85: fairfeed.v1.ZoneTraffic
+	(*Headroom)(nil),                    // 86: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 87: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 88: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 89: fairfeed.v1.QueueStatus
+	(*Effects_Scope)(nil),               // 90: fairfeed.v1.Effects.Scope
+	(*FormerDivision_Acknowledged)(nil), // 91: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 92: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 93: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 94: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 95: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
-	17,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 1: fairfeed.v1.PartKeys.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 2: fairfeed.v1.PartKeys.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 3: fairfeed.v1.SubscriptionSpec.ranges:type_name -> fairfeed.v1.KeyRange
 	1,   // 4: fairfeed.v1.SubscriptionSpec.start:type_name -> fairfeed.v1.SubscriptionSpec.Start
 	3,   // 5: fairfeed.v1.SubscriptionSpec.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	2,   // 6: fairfeed.v1.SubscriptionSpec.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
 	4,   // 7: fairfeed.v1.SubscriptionSpec.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 8: fairfeed.v1.SubscriptionSpec.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
-	20,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	94,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	21,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	95,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	6,   // 11: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	24,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	27,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	29,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	31,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	94,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	26,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	23,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
-	30,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
-	21,  // 20: fairfeed.v1.Subscription.list_change:type_name -> fairfeed.v1.ListChange
-	42,  // 21: fairfeed.v1.Subscription.effects:type_name -> fairfeed.v1.Effects
-	17,  // 22: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 23: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	25,  // 24: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	25,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	28,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	30,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	32,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	95,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	27,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	24,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
+	31,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	22,  // 20: fairfeed.v1.Subscription.list_change:type_name -> fairfeed.v1.ListChange
+	43,  // 21: fairfeed.v1.Subscription.effects:type_name -> fairfeed.v1.Effects
+	18,  // 22: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 23: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	26,  // 24: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	7,   // 25: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	94,  // 26: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	28,  // 27: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	95,  // 26: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	29,  // 27: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	8,   // 28: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	17,  // 29: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	17,  // 30: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	34,  // 31: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	34,  // 32: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	17,  // 33: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
-	23,  // 34: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
+	18,  // 29: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	18,  // 30: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	35,  // 31: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	35,  // 32: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	18,  // 33: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
+	24,  // 34: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
 	9,   // 35: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	20,  // 36: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	22,  // 37: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	21,  // 36: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	23,  // 37: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
 	3,   // 38: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
 	2,   // 39: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	18,  // 40: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	18,  // 41: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	18,  // 42: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	43,  // 43: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	43,  // 44: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	43,  // 45: fairfeed.v1.ChangeSubscriptionRequest.new_tables:type_name -> fairfeed.v1.Rules
+	19,  // 40: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	19,  // 41: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	19,  // 42: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	44,  // 43: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	44,  // 44: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	44,  // 45: fairfeed.v1.ChangeSubscriptionRequest.new_tables:type_name -> fairfeed.v1.Rules
 	4,   // 46: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 47: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
-	43,  // 48: fairfeed.v1.ChangeSubscriptionRequest.tables:type_name -> fairfeed.v1.Rules
-	89,  // 49: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
-	89,  // 50: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
-	89,  // 51: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
-	49,  // 52: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	20,  // 53: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	94,  // 54: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	55,  // 55: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	53,  // 56: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	52,  // 57: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	26,  // 58: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	52,  // 59: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	17,  // 60: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	17,  // 61: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	44,  // 48: fairfeed.v1.ChangeSubscriptionRequest.tables:type_name -> fairfeed.v1.Rules
+	90,  // 49: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
+	90,  // 50: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
+	90,  // 51: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
+	50,  // 52: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	21,  // 53: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	95,  // 54: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	56,  // 55: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	54,  // 56: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	53,  // 57: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	27,  // 58: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	53,  // 59: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	18,  // 60: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	18,  // 61: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
 	2,   // 62: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	17,  // 63: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	18,  // 63: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
 	0,   // 64: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	50,  // 65: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	51,  // 66: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	51,  // 65: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	52,  // 66: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
 	10,  // 67: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	17,  // 68: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	17,  // 69: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	17,  // 70: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	17,  // 71: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	17,  // 72: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	54,  // 73: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	18,  // 74: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	90,  // 75: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	17,  // 76: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	17,  // 77: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	58,  // 78: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	59,  // 79: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	63,  // 80: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	64,  // 81: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	65,  // 82: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	66,  // 83: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	19,  // 84: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	19,  // 85: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	19,  // 86: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	67,  // 87: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	70,  // 88: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	71,  // 89: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	61,  // 90: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	19,  // 91: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	60,  // 92: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	18,  // 68: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	18,  // 69: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	18,  // 70: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	18,  // 71: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	18,  // 72: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	55,  // 73: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	19,  // 74: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	91,  // 75: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	18,  // 76: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 77: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	59,  // 78: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	60,  // 79: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	64,  // 80: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	65,  // 81: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	66,  // 82: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	67,  // 83: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	20,  // 84: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	20,  // 85: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	20,  // 86: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	68,  // 87: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	71,  // 88: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	72,  // 89: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	62,  // 90: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	20,  // 91: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	61,  // 92: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
 	11,  // 93: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	62,  // 94: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	60,  // 95: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	68,  // 96: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	17,  // 97: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	68,  // 98: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	63,  // 94: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	61,  // 95: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	69,  // 96: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	18,  // 97: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	69,  // 98: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
 	12,  // 99: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	69,  // 100: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	69,  // 101: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	73,  // 102: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	72,  // 103: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	73,  // 104: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	73,  // 105: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	74,  // 106: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	74,  // 107: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	75,  // 108: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	13,  // 109: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	76,  // 110: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	14,  // 111: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	69,  // 112: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	91,  // 113: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	15,  // 114: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	92,  // 115: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	83,  // 116: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	86,  // 117: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	87,  // 118: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	88,  // 119: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	82,  // 120: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	16,  // 121: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	29,  // 122: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	85,  // 123: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	30,  // 124: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	29,  // 125: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	84,  // 126: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
-	93,  // 127: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	17,  // 128: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	17,  // 129: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
-	36,  // 130: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	37,  // 131: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	39,  // 132: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	40,  // 133: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	41,  // 134: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	44,  // 135: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	32,  // 136: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	45,  // 137: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	47,  // 138: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	48,  // 139: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	35,  // 140: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	56,  // 141: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	77,  // 142: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	79,  // 143: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	80,  // 144: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	22,  // 145: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	38,  // 146: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	22,  // 147: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 148: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 149: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	22,  // 150: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	33,  // 151: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	46,  // 152: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	48,  // 153: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	38,  // 154: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	38,  // 155: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	57,  // 156: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	78,  // 157: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	81,  // 158: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	81,  // 159: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	145, // [145:160] is the sub-list for method output_type
-	130, // [130:145] is the sub-list for method input_type
-	130, // [130:130] is the sub-list for extension type_name
-	130, // [130:130] is the sub-list for extension extendee
-	0,   // [0:130] is the sub-list for field type_name
+	70,  // 100: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	70,  // 101: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	74,  // 102: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	73,  // 103: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	74,  // 104: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	74,  // 105: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	13,  // 106: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
+	75,  // 107: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	75,  // 108: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	76,  // 109: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	14,  // 110: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	77,  // 111: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	15,  // 112: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	70,  // 113: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	92,  // 114: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	16,  // 115: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	93,  // 116: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	84,  // 117: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	87,  // 118: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	88,  // 119: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	89,  // 120: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	83,  // 121: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	17,  // 122: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	30,  // 123: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	86,  // 124: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	31,  // 125: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	30,  // 126: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	85,  // 127: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
+	94,  // 128: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	18,  // 129: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	18,  // 130: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
+	37,  // 131: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	38,  // 132: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	40,  // 133: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	41,  // 134: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	42,  // 135: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	45,  // 136: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	33,  // 137: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	46,  // 138: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	48,  // 139: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	49,  // 140: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	36,  // 141: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	57,  // 142: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	78,  // 143: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	80,  // 144: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	81,  // 145: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	23,  // 146: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	39,  // 147: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	23,  // 148: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	23,  // 149: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	23,  // 150: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	23,  // 151: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	34,  // 152: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	47,  // 153: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	49,  // 154: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	39,  // 155: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	39,  // 156: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	58,  // 157: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	79,  // 158: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	82,  // 159: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	82,  // 160: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	146, // [146:161] is the sub-list for method output_type
+	131, // [131:146] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -9549,7 +9615,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
-			NumEnums:      17,
+			NumEnums:      18,
 			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,

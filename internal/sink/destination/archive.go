@@ -2,28 +2,36 @@ package destination
 
 import (
 	"slices"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // Keeps reports whether the copy is an archive that keeps the rows which a schema change takes away.
+// An archive gives up rows only for a TRUNCATE or a DROP that it does not skip.
 func (p Part) Keeps(c *fairfeedv1.TableChange) bool {
-	return p.Skips.Any() && p.KeepsRows(schema.PhysicalIDs(c.Before), schema.PhysicalIDs(c.After), c.Snapshot)
+	switch {
+	case !p.Skips.Any():
+		return false
+	case c.Emptied && len(schema.Removed(c)) < len(schema.PhysicalIDs(c.Before)): // It reloads other partitions too.
+		return true
+	case c.Removal == fairfeedv1.TableChange_TRUNCATE:
+		return p.Skips.Truncate
+	case c.Removal == fairfeedv1.TableChange_DROP:
+		return p.Skips.Drop
+	}
+	return true
 }
 
-// KeepsRows is Keeps for a table that goes from some physical ids to others. A truncation brings new ids, and a drop none.
-func (p Part) KeepsRows(before, after []int64, reloads bool) bool {
-	before = slices.Sorted(slices.Values(before))
-	isNew := func(id int64) bool {
-		_, found := slices.BinarySearch(before, id)
-		return !found
+// CheckSkips must precede every write to a destination that has recorded what it skips. A restore of etcd or an import
+// can bring back a URI from before the destination became an archive, and a mirror would delete the rows that it has kept.
+func (p Part) CheckSkips(recorded []string) error {
+	all, _ := sinkkind.Rules{Skip: slices.Concat(recorded, p.Skips.Words())}.Skips()
+	if all == p.Skips {
+		return nil
 	}
-	switch {
-	case reloads:
-		return p.Skips.Any()
-	case slices.ContainsFunc(after, isNew):
-		return p.Skips.Truncate
-	}
-	return p.Skips.Drop
+	return Permanentf("the destination is an archive that skips %s, and the subscription would delete rows that it has kept; run `fairfeed subscription update %s --skip %s`",
+		strings.Join(recorded, ", "), p.Name, strings.Join(all.Words(), ","))
 }

@@ -11,6 +11,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
+func truncation(before, after *fairfeedv1.Table) *fairfeedv1.TableChange {
+	return &fairfeedv1.TableChange{Before: before, After: after, Emptied: true, Removal: fairfeedv1.TableChange_TRUNCATE}
+}
+
+func drop(table *fairfeedv1.Table) *fairfeedv1.TableChange {
+	return &fairfeedv1.TableChange{Before: table, Emptied: true, Removal: fairfeedv1.TableChange_DROP}
+}
+
 // The partition's files have its former table's column ids.
 func TestAnArchivesExchangedRowsStayWithTheirTable(t *testing.T) {
 	partitioned := func(id int64) *fairfeedv1.Table {
@@ -60,8 +68,7 @@ func TestReadersGiveTheRowsThatAnArchiveKeeps(t *testing.T) {
 			var tracker row.Tracker
 			tracker.List(tables, true)
 			for i, c := range []*fairfeedv1.TableChange{
-				{Before: tables[0], After: sinktest.Table(5, "t"), Emptied: true}, {Before: tables[1], Emptied: true},
-				{Before: tables[2], After: keyless(7), Emptied: true}, {Before: tables[3], Emptied: true}, {After: other},
+				truncation(tables[0], sinktest.Table(5, "t")), drop(tables[1]), truncation(tables[2], keyless(7)), drop(tables[3]), {After: other},
 			} {
 				changes := []*fairfeedv1.TableChange{c}
 				tracker.Change(changes)

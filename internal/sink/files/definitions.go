@@ -35,6 +35,7 @@ type definition struct {
 	Database    string          `json:"database,omitempty"`
 	Name        string          `json:"name,omitempty"`
 	PhysicalIDs []string        `json:"physical_ids,omitempty"`
+	Reloaded    []string        `json:"reloaded,omitempty"`
 	Columns     []storedColumn  `json:"columns,omitempty"`
 	Source      json.RawMessage `json:"source,omitempty"`
 }
@@ -62,16 +63,17 @@ func define(table *fairfeedv1.Table) definition {
 
 // definitions has each id once, as the last step leaves it, though a table may take another's.
 // It makes one at a time, since each is several times its table's size.
-func definitions(steps []destination.Schema) iter.Seq[definition] {
-	latest := make(map[int64]*fairfeedv1.Table)
+func definitions(steps []destination.Schema, reloaded map[int64]bool) iter.Seq[definition] {
+	latest, earlier := make(map[int64]*fairfeedv1.Table), make(map[int64]*fairfeedv1.Table)
 	for _, step := range steps {
 		for _, table := range step.Listed {
-			latest[table.Id] = table
+			latest[table.Id], earlier[table.Id] = table, table
 		}
 		var present []*fairfeedv1.Table
 		for _, c := range step.Changes {
 			if c.After != nil {
 				present = append(present, withAddedValues(c.After, latest[c.Before.GetId()]))
+				earlier[c.After.Id] = c.Before
 			}
 			if c.Before != nil {
 				latest[c.Before.Id] = nil
@@ -86,6 +88,11 @@ func definitions(steps []destination.Schema) iter.Seq[definition] {
 			d := definition{ID: id, Dropped: true}
 			if latest[id] != nil {
 				d = define(latest[id])
+				for _, former := range schema.PhysicalIDs(earlier[id]) {
+					if reloaded[former] {
+						d.Reloaded = append(d.Reloaded, fmt.Sprint(former))
+					}
+				}
 			}
 			if !yield(d) {
 				return
@@ -115,12 +122,12 @@ func (verbatim) AppendJSON(dst []byte, c *change.Change) ([]byte, error) {
 }
 
 // storeDefinitions gives the next marker its schema. Only the first step may be a list.
-func (w *writer) storeDefinitions(steps []destination.Schema, ts uint64) (err error) {
+func (w *writer) storeDefinitions(steps []destination.Schema, reloaded map[int64]bool, ts uint64) (err error) {
 	stored := marker{Files: []listed{}}
 	lines := cutter{to: w, into: &stored, rows: &lineWriter{encoder: verbatim{}}, name: func() listed {
 		return listed{Path: fmt.Sprintf("%s-%d-%05d.tables.jsonl", w.chain.stem(w.next.Sequence), w.part.Session, len(stored.Files))}
 	}}
-	for d := range definitions(steps) {
+	for d := range definitions(steps, reloaded) {
 		line, encodeErr := json.Marshal(d)
 		if err = cmp.Or(encodeErr, lines.addRow(&change.Change{Value: line})); err == nil {
 			err = lines.rollIfFull()

@@ -76,6 +76,9 @@ func (w *writer) findEnd() (err error) {
 	if w.found, strays, err = w.chain.last(w.ctx, w.part.Source); err == nil && len(strays) > 0 {
 		err = w.removeStrays(strays)
 	}
+	if err == nil && w.chain.ofTables {
+		err = w.checkSkips()
+	}
 	if err == nil {
 		err = w.checkNoFillerIsOvertaken()
 	}
@@ -89,6 +92,15 @@ func (w *writer) findEnd() (err error) {
 		return err
 	}
 	return w.chain.sweep(w.ctx, w.found.Sequence)
+}
+
+// checkSkips also asks part 0, since this part may have had no chain while the place was an archive.
+func (w *writer) checkSkips() (err error) {
+	var first marker
+	if w.part.Number > 0 {
+		first, _, err = chain{place: w.chain.place}.last(w.ctx, w.part.Source)
+	}
+	return cmp.Or(err, w.part.CheckSkips(w.found.Archive), w.part.CheckSkips(first.Archive))
 }
 
 // withdrawStray removes the next marker, and fails, if it has landed anywhere but at the end of the chain that it was made for.

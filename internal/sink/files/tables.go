@@ -41,6 +41,8 @@ type tableWriter struct {
 	// its files, and narrowed the ids of the tables that have lost a column.
 	defined           []destination.Schema
 	changed, narrowed map[int64]bool
+	// reloaded has the physical ids whose rows an archive keeps, though the next marker begins to bring them again.
+	reloaded map[int64]bool
 
 	// voidedTS is that of the DDL whose clears the next marker has, or 0.
 	voidedTS uint64
@@ -57,16 +59,17 @@ type tableWriter struct {
 
 func newTableWriter(w *writer) *tableWriter {
 	return &tableWriter{
-		writer: w, changed: map[int64]bool{}, narrowed: map[int64]bool{},
+		writer: w, changed: map[int64]bool{}, narrowed: map[int64]bool{}, reloaded: map[int64]bool{},
 		piles: sorter.NewPiles(w.part.Memory, w.part.Disk), open: map[int64]*encoder{}, slots: newEncoderSlots(),
 	}
 }
 
 // Passes lets a marker have rows from before its schema, which readers apply first. So that must not take those rows away.
 // Readers know a DDL's clears by the timestamp of a schema that is not whole, so a marker has room for those of one.
+// They read an archive's kept files by the definitions before a removal or a reload, so a marker must not sum those up.
 func (t *tableWriter) Passes(changes []*fairfeedv1.TableChange) bool {
-	mayClear := t.voidedTS == 0 && (t.defined == nil || t.defined[0].Listed == nil)
-	return !t.markersAreLimited() && !slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool {
+	mayClear := t.voidedTS == 0 && (t.defined == nil || t.defined[0].Listed == nil && !t.part.Skips.Any())
+	return !t.markersAreLimited() && len(t.reloaded) == 0 && !slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool {
 		emptied := schema.Emptied(c)
 		return c.Snapshot || len(emptied) > 0 && (!mayClear || t.hasRows(emptied)) || t.hasRows(schema.PhysicalIDs(c.Before)) && !t.suitsEarlierRows(c)
 	})
@@ -105,6 +108,9 @@ func (t *tableWriter) Define(s destination.Schema) error {
 		if lacksColumns(c.After, c.Before) {
 			t.narrowed[c.Before.Id] = true
 		}
+		if t.part.Keeps(c) && c.Snapshot && len(schema.Removed(c)) == 0 {
+			t.noteReloaded(schema.Emptied(c))
+		}
 	}
 	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes})
 	all, voided := t.part.Voided(s)
@@ -121,11 +127,21 @@ func (t *tableWriter) Define(s destination.Schema) error {
 	return t.Clear(voided, s.TS)
 }
 
-func (t *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64) error {
-	if err := t.collect(); err != nil || t.part.Skips.Any() {
+func (t *tableWriter) ClearTables(cleared keys.Share, ids []int64, beforeTS uint64) error {
+	if err := t.collect(); err != nil {
 		return err
 	}
+	if t.part.Skips.Any() {
+		t.noteReloaded(ids)
+		return nil
+	}
 	return t.Clear(cleared, beforeTS)
+}
+
+func (t *tableWriter) noteReloaded(ids []int64) {
+	for _, id := range ids {
+		t.reloaded[id] = true
+	}
 }
 
 func (t *tableWriter) Write(changes iter.Seq[change.Change]) error {
@@ -175,8 +191,9 @@ func (t *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 	}
 	clear(t.changed)
 	clear(t.narrowed)
+	defer clear(t.reloaded)
 	if t.fileCount.Store(0); t.defined != nil {
-		if err := t.storeDefinitions(t.defined, cmp.Or(t.voidedTS, t.defined[len(t.defined)-1].TS)); err != nil {
+		if err := t.storeDefinitions(t.defined, t.reloaded, cmp.Or(t.voidedTS, t.defined[len(t.defined)-1].TS)); err != nil {
 			return err
 		}
 		t.defined, t.voidedTS = nil, 0

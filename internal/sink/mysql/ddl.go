@@ -58,6 +58,12 @@ func (d dialect) Create(t *replica.Table) []string {
 	return []string{fmt.Sprintf("CREATE TABLE %s (%s) ENGINE=InnoDB ROW_FORMAT=DYNAMIC %s", t.SQL(d), strings.Join(parts, ", "), t.Options)}
 }
 
+func (dialect) CommitsDDL() bool { return true }
+
+func (d dialect) CreateLike(name, model replica.Name) string {
+	return "CREATE TABLE " + name.SQL(d) + " LIKE " + model.SQL(d)
+}
+
 func (d dialect) Alter(diff replica.Diff) []string {
 	var clauses []string
 	for _, index := range diff.DroppedIndexes {
@@ -129,7 +135,7 @@ func (d dialect) Rehearse(diff replica.Diff, copied replica.Name) []string {
 	if len(statements) == 0 {
 		return nil
 	}
-	return append([]string{"CREATE TABLE " + copied.SQL(d) + " LIKE " + diff.Before.SQL(d)}, statements...)
+	return append([]string{d.CreateLike(copied, diff.Before.Name)}, statements...)
 }
 
 func (d dialect) Stored(expression string) string { return d.expression(expression) + " STORED" }

@@ -74,6 +74,16 @@ func (d dialect) rewriting(diff replica.Diff, statement string) (statements []st
 	return append(statements, beLenient, statement, beStrict)
 }
 
+// Copy can alter no stored value, since each has its own type.
+func (c *conn) Copy(statement string) (int64, error) {
+	if _, err := c.Exec(beLenient); err != nil {
+		return 0, err
+	}
+	copied, err := c.Exec(statement)
+	_, restoreErr := c.Exec(beStrict)
+	return copied, cmp.Or(err, restoreErr)
+}
+
 // writeLeniently runs a statement that has so many invalid members, and undoes it if the server has altered another value.
 func (c *conn) writeLeniently(t *replica.Table, statement string, invalid int) error {
 	if _, err := c.Exec("SAVEPOINT lenient"); err != nil {

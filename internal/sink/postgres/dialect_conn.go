@@ -88,6 +88,8 @@ func (c replicaConn) Exec(statement string) (matched int64, err error) {
 	return matched, err
 }
 
+func (c replicaConn) Copy(statement string) (int64, error) { return c.Exec(statement) }
+
 func (c replicaConn) Write(t *replica.Table, rows [][]byte, how replica.WriteMode) error {
 	return c.watch(func() error {
 		var failure error

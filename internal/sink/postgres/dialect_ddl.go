@@ -86,6 +86,12 @@ func (d dialect) Create(t *replica.Table) []string {
 	return statements
 }
 
+func (dialect) CommitsDDL() bool { return false }
+
+func (d dialect) CreateLike(name, model replica.Name) string {
+	return "CREATE TABLE " + name.SQL(d) + " (LIKE " + model.SQL(d) + " INCLUDING GENERATED INCLUDING INDEXES)"
+}
+
 func (d dialect) Alter(diff replica.Diff) (statements []string) {
 	t := diff.After
 	alter := func(words ...string) {

@@ -105,6 +105,7 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 			t = w.designFor(source, t, false)
 		}
 		w.owned[source.Id] = t
+		w.stampDefinition(t)
 		return w.step(intent{Witness: t.Name, Added: []*Table{t}}, w.conn.Create(w.withMark(*t, source))...)
 	}
 	filled, err := hasRows(w.conn, t.Name)
@@ -162,6 +163,9 @@ func (w *writer) inherit(o occupant, source *fairfeedv1.Table, filled bool) erro
 	if err != nil {
 		return err
 	}
+	if w.turn.Skips.Any() {
+		t.Inherited = t.Inherited || t.ID != source.Id
+	}
 	w.owned[source.Id], t.ID = t, source.Id
 	return w.disown(o, t, append(statements, w.markingIfNew(t, source)...)...)
 }
@@ -213,6 +217,9 @@ func (w *writer) adopt(source *fairfeedv1.Table, filled bool) error {
 	}
 	if err != nil {
 		return err
+	}
+	if w.turn.Skips.Any() { // Its rows may be as late as the subscription.
+		t.DefinedTS = w.progress.AheadTS
 	}
 	w.owned[source.Id], t.Partitioned = t, len(found.partitions) > 0
 	return w.step(intent{Added: []*Table{t}}, append(statements, w.markingIfNew(t, source)...)...)

@@ -19,8 +19,9 @@ type alteration struct {
 	empty bool
 	// reshaped says that the present rows may not fit next, and unmarks that it would not find their marks.
 	reshaped, unmarks bool
-	// setsAside says that an archive keeps the rows, though the table is to be empty.
+	// setsAside says that an archive keeps the rows, though the table is to be empty. It sets those of moved aside in any case.
 	setsAside bool
+	moved     []int64
 }
 
 // plan changes nothing. It fails if the rows that stay cannot be given the new definition.
@@ -33,11 +34,10 @@ func (w *writer) plan(old *Table, source *fairfeedv1.Table) (a alteration, err e
 	unwidened := w.unwidened(source, old, a.next)
 	a.reshaped, a.unmarks = reshaped(old, unwidened), old.Key != "" && w.conn.Digest(old) != w.conn.Digest(unwidened)
 	a.empty = len(a.lost) == len(old.PhysicalIDs) || w.reloads(source) && a.reshaped
-	if w.keeps(old, source) {
-		a.setsAside = a.empty && !fitsArchive(old, a)
-		a.lost, a.empty = nil, a.setsAside
+	if w.keeps(old) {
+		w.spare(old, unwidened, source, &a)
 	}
-	if !a.empty && needsRows(old, a.next) {
+	if !a.empty && needsRows(w.removals.undropped(old), a.next) {
 		var filled bool
 		if filled, err = hasRows(w.conn, old.Name); filled {
 			return a, w.needsSnapshot(old, "needs its rows again, because it has no key by which to find them or a column was converted")
@@ -66,12 +66,13 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 		return err
 	}
 	if a.setsAside {
-		if done, err := w.setAside(source.Id); err != nil {
+		if filled, err := hasRows(w.conn, old.Name); err != nil {
 			return err
-		} else if done {
-			return w.acquire(source)
+		} else if filled {
+			return w.startAfresh(old, source)
 		}
 	}
+	w.stampDefinition(a.next)
 	if !a.empty {
 		if err := cmp.Or(w.doubtUnspelled(old, a.next, source), w.doubtUnscaled(old, a.next, source)); err != nil {
 			return err
@@ -103,6 +104,11 @@ func (w *writer) alter(old *Table, source *fairfeedv1.Table) error {
 // that takes another's name. After a swap the table could look as it did, and the next owner could not tell that it was done.
 // So it does one whose name another takes, since MySQL would then put the newcomer in its indexes.
 func (w *writer) prepareRows(old *Table, a alteration) (*Table, error) {
+	if len(a.moved) > 0 {
+		if err := w.moveAsidePartitions(old, a.moved); err != nil {
+			return nil, err
+		}
+	}
 	var deletes []string
 	if len(a.lost) > 0 {
 		deletes = append(deletes, fmt.Sprintf("DELETE FROM %s WHERE %s IN %s", old.SQL(w.conn), old.PartitionColumn(), listIDs(a.lost)))
@@ -190,9 +196,13 @@ func (w *writer) withAddedValues(old, next *Table, source *fairfeedv1.Table, emp
 	if empty {
 		return &filled, nil
 	}
-	for _, from := range append(slices.Clip(source.Columns), ownColumn(source, partitionColumnID, slices.Concat(old.PhysicalIDs, next.PhysicalIDs)[0])) {
+	for _, from := range append(slices.Clip(source.Columns), ownColumn(source, partitionColumnID, append(slices.Clip(old.PhysicalIDs), old.ID)[0])) {
 		i := slices.IndexFunc(filled.Columns, func(c Column) bool { return c.ID == from.Id && c.Generated == "" })
 		if i < 0 || old.has(from.Id) {
+			continue
+		}
+		if w.leavesNull(old, source, filled.Columns[i]) {
+			filled.Columns[i].Default = ""
 			continue
 		}
 		added, err := row.Added(from)

@@ -24,6 +24,8 @@ type Conn interface {
 	Exec(statement string) (int64, error)
 	// Write stores all of some rows from AppendRow, or else none. The transaction can go on after a Refusal.
 	Write(t *Table, rows [][]byte, how WriteMode) error
+	// Copy runs an INSERT … SELECT between columns of the same types, and returns the number of rows. It takes every row that Write does.
+	Copy(statement string) (int64, error)
 	// ScanAll sends statements as one request, which stops at an error. It numbers the queries among them from 0.
 	ScanAll(statements []string, visit func(query int, cells [][]byte)) error
 	// Lock takes a lock for as long as the session lasts. It ends a session that has it, once confirm agrees,
@@ -133,7 +135,11 @@ type Dialect interface {
 	Stored(expression string) string
 	Partition(*Table, *fairfeedv1.Partitioning) []string
 
+	// CommitsDDL reports whether a DDL commits by itself.
+	CommitsDDL() bool
 	Create(*Table) []string
+	// CreateLike makes an empty table with the columns and indexes that another has at the server.
+	CreateLike(name, model Name) string
 	// Truncate may commit by itself.
 	Truncate(*Table) string
 	// Rehearse tries Alter on an empty copy of the table. It returns nothing if a refusal would roll Truncate back anyway.

@@ -12,7 +12,7 @@ import (
 // designFor is design with the widenings that are due, and without those indexes while the table loads.
 func (w *writer) designFor(source *fairfeedv1.Table, old *Table, ownKey bool) *Table {
 	t := design(w.conn, source, w.widened(source, old), old.Serial, ownKey)
-	if t.Home = old.Home; w.loading[source.Id] {
+	if t.Home, t.FormerName, t.DefinedTS = old.Home, old.FormerName, old.DefinedTS; w.loading[source.Id] {
 		t.Indexes = slices.DeleteFunc(t.Indexes, func(index Index) bool {
 			// MySQL demands an index for AUTO_INCREMENT.
 			return !index.Unique && !slices.ContainsFunc(source.Columns, func(c *fairfeedv1.Column) bool { return c.AutoIncrement && c.Id == index.Parts[0].Column })

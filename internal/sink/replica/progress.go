@@ -152,6 +152,8 @@ type progress struct {
 	// Doubts counts the times that the writer has added to Lacking. A comparison from before the last cannot disprove it.
 	Doubts uint64 `json:",omitempty"`
 	Audit  audit
+	// Skips has the words of an archive's.
+	Skips []string `json:",omitempty"`
 
 	// parts counts the rows that there were.
 	parts int
@@ -230,10 +232,13 @@ func (w *writer) claim() error {
 			w.progress, err = readProgress(w.conn, w.turn.ID)
 		}
 	}
+	if err == nil {
+		err = w.turn.CheckSkips(w.progress.Skips)
+	}
 	if err != nil {
 		return err
 	}
-	if w.progress.Step == 0 {
+	if w.progress.Skips = w.turn.Skips.Words(); w.progress.Step == 0 {
 		w.progress.Step = max(w.turn.Ceiling, 1)
 	}
 	w.found, w.storedStep = w.progress, w.progress.Step

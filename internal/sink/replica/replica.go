@@ -29,6 +29,8 @@ type replica struct {
 	failedAt time.Time
 	// growths is by the tables' ids.
 	growths map[int64]growth
+	// unfit has the ids of an archive's tables whose rows the server has refused under their next definition.
+	unfit map[int64]bool
 }
 
 // New reads the parameters that all replicas have.
@@ -36,6 +38,7 @@ func New(server Server, params *destination.Params) destination.Destination {
 	return &replica{
 		server:        server,
 		growths:       map[int64]growth{},
+		unfit:         map[int64]bool{},
 		adopts:        params.Bool("adopt", false),
 		parts:         params.Int("parts", 1, MaxParts),
 		flushInterval: params.Duration("flush-interval", 200*time.Millisecond, time.Minute),

@@ -167,10 +167,14 @@ func (s *slice) rowAfter(t *Table, columns []Column, from, to []string, more ...
 	if len(columns) == 0 {
 		return nil, nil
 	}
-	rows, err := s.query(t, fmt.Sprintf("SELECT %s FROM %s AS t%s ORDER BY %s LIMIT 1 OFFSET %d",
-		strings.Join(append([]string{Join(columns, s.conn.Literal)}, more...), ", "), t.SQL(s.conn), s.where(t, ">", from, to),
-		Join(columns, func(c Column) string { return "t." + s.conn.Quote(c.Name) }), s.rows))
+	rows, err := s.query(t, rowAt(s.conn, t, columns, s.where(t, ">", from, to), s.rows, more...))
 	return slices.Concat(rows...), err
+}
+
+// rowAt returns a query for the literals of some columns, and then more expressions, of the row at an offset in their order.
+func rowAt(d Dialect, t *Table, columns []Column, where string, offset int, more ...string) string {
+	return fmt.Sprintf("SELECT %s FROM %s AS t%s ORDER BY %s LIMIT 1 OFFSET %d", strings.Join(append([]string{Join(columns, d.Literal)}, more...), ", "),
+		t.SQL(d), where, Join(columns, func(c Column) string { return "t." + d.Quote(c.Name) }), offset)
 }
 
 func (s *slice) nextCut(p piece) (cut, error) {

@@ -30,13 +30,18 @@ type intent struct {
 	redefines bool
 	// shrinks, unless nil, is a table from which it deletes rows.
 	shrinks *Table
-	// filling has statements that follow the others, and commit only with the record. filled then takes the place of Added.
-	filling []string
-	filled  []*Table
 }
 
 // step runs statements exactly once. Readers see no watermark from before it until the next flush.
-func (w *writer) step(it intent, statements ...string) (err error) {
+func (w *writer) step(it intent, statements ...string) error {
+	if err := w.beginStep(it, statements...); err != nil {
+		return err
+	}
+	return w.record(it)
+}
+
+// beginStep is a step without its record, and so leaves its transaction open.
+func (w *writer) beginStep(it intent, statements ...string) (err error) {
 	if it.Witness != (Name{}) && len(statements) > 0 {
 		if it.Fingerprint, err = w.conn.Fingerprint(it.Witness); err != nil {
 			return err
@@ -69,24 +74,10 @@ func (w *writer) step(it intent, statements ...string) (err error) {
 			return failure
 		}
 	}
-	if err != nil {
+	if err != nil || it.shrinks == nil {
 		return err
 	}
-	if it.shrinks != nil {
-		if err := w.glance(it.shrinks); err != nil {
-			return err
-		}
-	}
-	if len(it.filling) > 0 {
-		if err := w.lead.exec(it.filling...); err != nil { // The next owner resolves the intent.
-			return err
-		}
-		it = intent{Witness: it.Witness, Added: it.filled}
-		for _, t := range it.Added {
-			it.Removed = append(it.Removed, t.Name)
-		}
-	}
-	return w.record(it)
+	return w.glance(it.shrinks)
 }
 
 // longestLockWait is for readers whose transactions overlap. New readers queue behind each wait, so most are short.

@@ -50,6 +50,13 @@ type Table struct {
 	Partitioned bool      `json:",omitempty"`
 	Widened     Widenings `json:",omitempty"`
 	Home        *home     `json:",omitempty"`
+
+	// Only an archive's tables have the rest. DefinedTS is the latest place in the stream at which the table was made or altered.
+	DefinedTS uint64 `json:",omitempty"`
+	// FormerName is the name that the source's table had before its last rename.
+	FormerName Name `json:",omitzero"`
+	// Inherited says that its columns and rows have the ids of another table than ID, which another subscription has followed.
+	Inherited bool `json:",omitempty"`
 }
 
 // Column has its parts in the server's SQL. Those of the sink's own have a negative ID.
@@ -96,8 +103,12 @@ func (t *Table) Column(id int64) Column {
 
 func (t *Table) has(columnID int64) bool { return t.Column(columnID).ID != 0 }
 
-// abandoned reports whether the table stands for none of the source's rows, as within a swap, or when it was left out and the server would not drop it.
+// abandoned reports whether the table stands for none of the source's rows. It may be a husk, one that an archive keeps,
+// or one that was left out and that the server would not drop.
 func (t *Table) abandoned() bool { return len(t.PhysicalIDs) == 0 }
+
+// isHusk reports whether the table is abandoned because its rows are in another. Any that it still has are copies.
+func (t *Table) isHusk() bool { return t.ID < 0 }
 
 // KeyIndex returns the index that Key names.
 func (t *Table) KeyIndex() Index {

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,7 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 		if effect.Before != nil && effect.After != nil && change.GoesBack() {
 			Replace(effect)
 		}
+		effect.Removal = c.removal(change, effect)
 		if effect.Snapshot || !proto.Equal(effect.Before, effect.After) {
 			changes = append(changes, effect)
 		}
@@ -81,6 +83,27 @@ func (c Commit) findRows(effect *fairfeedv1.TableChange) {
 	}
 }
 
+// retired matches the names under which gh-ost and pt-online-schema-change leave a table whose rows they have copied.
+var retired = regexp.MustCompile(`^_.+_(del|old)$`)
+
+// removal names only a statement that is sure to have destroyed rows, since an archive deletes its only copy for that.
+func (c Commit) removal(change Change, effect *fairfeedv1.TableChange) fairfeedv1.TableChange_Removal {
+	before, after := effect.Before, effect.After
+	gained := without(after, before)
+	hasRows := func(id int64) bool { return !c.unused[id] || slices.Contains(change.Before.addingIDs, id) }
+	switch {
+	case before == nil || c.Whole:
+	case change.After == nil && !retired.MatchString(before.Name):
+		return fairfeedv1.TableChange_DROP
+	case after == nil || effect.Replaced || c.Imports(after) || len(without(before, after)) == 0:
+	case len(gained) == 0 && before.Id == after.Id:
+		return fairfeedv1.TableChange_DROP
+	case len(gained) > 0 && !slices.ContainsFunc(gained, hasRows) && dividedAlike(before, after):
+		return fairfeedv1.TableChange_TRUNCATE
+	}
+	return fairfeedv1.TableChange_REMOVAL_UNSPECIFIED
+}
+
 // Imports reports whether c ends an import into a table.
 func (c Commit) Imports(table *fairfeedv1.Table) bool {
 	return len(c.imported) > 0 && slices.ContainsFunc(PhysicalIDs(table), func(id int64) bool { return c.imported[rowsPrefix(id)] })
@@ -108,6 +131,14 @@ func Emptied(effect *fairfeedv1.TableChange) []int64 {
 		return PhysicalIDs(effect.Before)
 	}
 	return effect.EmptiedPartitions
+}
+
+// Removed returns the ids whose rows a change has destroyed at the source.
+func Removed(effect *fairfeedv1.TableChange) []int64 {
+	if effect.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED {
+		return nil
+	}
+	return without(effect.Before, effect.After)
 }
 
 // Scanned returns the ids whose rows follow a change as a snapshot.
@@ -147,6 +178,10 @@ func rewritten(before, after *fairfeedv1.Table) bool {
 
 // truncated reports whether the table has another id, and is divided as it was.
 func truncated(before, after *fairfeedv1.Table) bool {
+	return before.Id != after.Id && dividedAlike(before, after)
+}
+
+func dividedAlike(before, after *fairfeedv1.Table) bool {
 	scheme := func(table *fairfeedv1.Table) *fairfeedv1.Partitioning {
 		partitioning := proto.CloneOf(table.Partitioning)
 		for _, partition := range partitioning.GetPartitions() {
@@ -154,5 +189,5 @@ func truncated(before, after *fairfeedv1.Table) bool {
 		}
 		return partitioning
 	}
-	return before.Id != after.Id && proto.Equal(scheme(before), scheme(after))
+	return proto.Equal(scheme(before), scheme(after))
 }

@@ -3,8 +3,10 @@ package schema
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -36,6 +38,36 @@ func TestATableThatGetsAnotherIDBringsItsRows(t *testing.T) {
 	effects, _ := withTable(partitions(21, 22)).Apply(Update{Writes: writes}).Effect(All)
 	if !effects[0].Emptied || !slices.Equal(Scanned(effects[0]), []int64{21, 22}) {
 		t.Errorf("got %v", effects)
+	}
+}
+
+func TestOnlyATruncateOrADropIsARemoval(t *testing.T) {
+	type writes = []change.Change
+	const none, truncates, drops = fairfeedv1.TableChange_REMOVAL_UNSPECIFIED, fairfeedv1.TableChange_TRUNCATE, fairfeedv1.TableChange_DROP
+	redefined := func(more string) writes { return writes{put(tableRow(1, 20, "t", more))} }
+	filling := strings.TrimSuffix(partitions(21, 22), "}") + `,"adding_definitions":[{"id":100,"name":{"O":"p1"}}]}`
+	for name, test := range map[string]struct {
+		steps []writes
+		want  fairfeedv1.TableChange_Removal
+	}{
+		"DROP TABLE":                     {[]writes{{drop(1, 20)}}, drops},
+		"DROP PARTITION":                 {[]writes{redefined(partitions(21))}, drops},
+		"TRUNCATE TABLE":                 {[]writes{{drop(1, 20), put(tableRow(1, 100, "t", partitions(101, 102)))}}, truncates},
+		"TRUNCATE PARTITION":             {[]writes{redefined(partitions(21, 100))}, truncates},
+		"a reorganization into the same": {[]writes{redefined(filling), redefined(partitions(21, 100))}, none},
+		"a further hash partition":       {[]writes{redefined(partitions(100, 101, 102))}, none},
+		"an exchange":                    {[]writes{redefined(partitions(21, 30))}, none},
+		"a rename out of the rules":      {[]writes{{put(tableRow(1, 20, "other", partitions(21, 22)))}}, none},
+		"the end of a run of gh-ost":     {[]writes{{put(tableRow(1, 20, "_t_del", partitions(21, 22)))}, {drop(1, 20)}}, none},
+	} {
+		s := withTable(partitions(21, 22))
+		var effects []*fairfeedv1.TableChange
+		for _, step := range test.steps {
+			effects, _ = s.Apply(Update{Writes: step}).Effect(func(_, table string) bool { return table != "other" })
+		}
+		if len(effects) != 1 || effects[0].Removal != test.want {
+			t.Errorf("%s gives %v, want %v", name, effects, test.want)
+		}
 	}
 }
 

@@ -69,9 +69,12 @@ func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeed
 	if before.sent {
 		narrowed.Emptied, narrowed.EmptiedPartitions, narrowed.Replaced, narrowed.Overwritten = c.Emptied, c.EmptiedPartitions, c.Replaced, c.Overwritten
 		narrowed.Before, err = before.narrowed()
+		if after.sent || c.After == nil {
+			narrowed.Removal = c.Removal
+		}
 	}
 	if !after.sent || err != nil {
-		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: before.sent}, err
+		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: before.sent, Removal: narrowed.Removal}, err
 	}
 	table := &followed{view: after}
 	for _, id := range schema.PhysicalIDs(c.After) {

@@ -1,0 +1,168 @@
+package files
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+)
+
+// history drives a writer as the pump does, and so flushes only for a DDL that does not pass.
+type history struct {
+	fixture
+	w       *tableWriter
+	tracker row.Tracker
+	ts      uint64
+}
+
+func newHistory(t *testing.T, skips sinkkind.Skips, tables ...*fairfeedv1.Table) *history {
+	h, part := &history{fixture: parquetFixture(t, ""), ts: 1}, tablesPart(t, 1, 1<<30)
+	part.Skips = skips
+	h.w = h.openTables(part, tables...)
+	h.tracker.List(tables, true)
+	h.flush()
+	return h
+}
+
+func (h *history) flush() { must(h.T, h.w.Flush(whole)) }
+
+func (h *history) write(rows ...change.Change) {
+	h.ts += 2
+	for i := range rows {
+		rows[i].StartTS, rows[i].CommitTS = h.ts-1, h.ts
+	}
+	must(h.T, h.w.writeRows(rows...))
+}
+
+func (h *history) ddl(changes ...*fairfeedv1.TableChange) {
+	if !h.w.Passes(changes) {
+		h.flush()
+	}
+	h.ts++
+	h.tracker.Change(changes)
+	must(h.T, h.w.Define(destination.Schema{TS: h.ts, Changes: changes, Decoder: h.tracker.Current()}))
+}
+
+// expectFromBoth takes each table as all_rows.py prints it.
+func (h *history) expectFromBoth(want ...string) {
+	h.Helper()
+	h.flush()
+	var names []string
+	for _, table := range want {
+		name, rows, _ := strings.Cut(table, "=")
+		names = append(names, name)
+		h.expectFromDuckDB("FROM table_rows('shop', '"+name+"') ORDER BY ALL", strings.NewReplacer(",", " ", "None", "NULL").Replace(rows))
+	}
+	h.expectFromDuckDB("SELECT name FROM tables ORDER BY ALL", strings.Join(names, " "))
+	if output, err := h.spark("all_rows.py"); err != nil || !strings.Contains(output, strings.Join(want, " ")+"\n") {
+		h.Errorf("Spark ended with %v, and printed:\n%s", err, output[max(0, len(output)-3000):])
+	}
+}
+
+func edited(table *fairfeedv1.Table, edit func(*fairfeedv1.Table)) *fairfeedv1.Table {
+	table = proto.CloneOf(table)
+	edit(table)
+	return table
+}
+
+func rename(table *fairfeedv1.Table, name string) *fairfeedv1.TableChange {
+	return &fairfeedv1.TableChange{Before: table, After: edited(table, func(t *fairfeedv1.Table) { t.Name = name })}
+}
+
+func noted(table, id int64, note string) change.Change { return sinktest.Row(table, id, note, 2) }
+
+// inColumn moves a row's note to the column with another id.
+func inColumn(id byte, c change.Change) change.Change {
+	c.Value = slices.Concat(c.Value[:1], []byte{2 * id}, c.Value[2:])
+	return c
+}
+
+func TestReadersLoseNoRowOrValueOfAnArchive(t *testing.T) {
+	t.Parallel()
+	byNote := edited(sinktest.Table(7, "exact"), func(t *fairfeedv1.Table) {
+		t.Handle, t.Columns, t.Indexes[0].Parts[0].Column = fairfeedv1.Table_ROW_ID, t.Columns[1:], "note"
+	})
+	keyless := edited(byNote, func(t *fairfeedv1.Table) {
+		t.Id, t.Name, t.Indexes = 8, "keyless", nil
+		t.Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 9}}}
+	})
+	tables := []*fairfeedv1.Table{
+		sinktest.Table(1, "replaced"), sinktest.Table(2, "next"), sinktest.Table(3, "swapped"), sinktest.Table(4, "shadow"),
+		sinktest.Table(5, "converted"), sinktest.Table(6, "withheld"), byNote, keyless,
+	}
+	h := newHistory(t, sinkkind.Skips{Truncate: true, Drop: true}, tables...)
+	h.write(noted(2, 1, "new"), noted(2, 2, "new"), noted(4, 1, "new"), noted(5, 1, "kept"), noted(5, 2, "old"), noted(6, 1, "kept"), noted(6, 2, "old"),
+		noted(7, 1, "é"), noted(7, 2, "\xe9"), noted(9, 1, "moved"))
+	h.write(noted(1, 1, "late"), noted(1, 3, "kept"), noted(3, 1, "late"),
+		change.Change{Op: fairfeedv1.Change_DELETE, Key: noted(1, 2, "").Key, PreviousValue: noted(1, 2, "late").Value})
+	h.flush()
+
+	out := rename(tables[2], "swapped_old")
+	h.ddl(out, rename(tables[3], "swapped"))
+	h.ddl(drop(out.After))
+	h.ddl(drop(tables[0]))
+	h.ddl(rename(tables[1], "replaced"))
+
+	converted := edited(tables[4], func(t *fairfeedv1.Table) { t.Columns[1].Id = 3 })
+	h.ddl(&fairfeedv1.TableChange{Before: tables[4], After: converted, Emptied: true, Snapshot: true})
+	h.write(inColumn(3, noted(5, 2, "new")))
+	split := edited(keyless, func(t *fairfeedv1.Table) { t.Partitioning.Partitions[0].Id = 10 })
+	h.ddl(&fairfeedv1.TableChange{Before: keyless, After: split, Emptied: true, Snapshot: true})
+	h.write(noted(10, 1, "moved"))
+	h.flush()
+
+	h.w.Begin(2)
+	listing := sinktest.Listing(rename(tables[1], "replaced").After, rename(tables[3], "swapped").After, converted, byNote, split,
+		edited(tables[5], func(t *fairfeedv1.Table) { t.Columns = t.Columns[:1] }))
+	listing.TS = h.ts
+	must(t, h.w.Define(listing), h.w.ClearTables(keys.Share{Ranges: row.Ranges([]int64{6})}, []int64{6}, h.ts))
+	h.write(noted(6, 2, "secret"))
+	h.expectFromBoth("converted=1|kept,2|new", "exact=é,é", "keyless=moved", "keyless_archived=moved", "replaced=1|new,2|new,3|kept",
+		"swapped=1|new", "swapped_old=1|late", "withheld=1|kept,2|None")
+}
+
+func TestReadersGiveAnAddedColumnsDefaultToTheRowsOfItsOwnMarker(t *testing.T) {
+	t.Parallel()
+	table := sinktest.Table(1, "t")
+	h := newHistory(t, sinkkind.Skips{}, table)
+	h.write(noted(1, 1, "before"))
+	h.ddl(&fairfeedv1.TableChange{Before: table, After: edited(table, func(t *fairfeedv1.Table) {
+		t.Columns = append(t.Columns, &fairfeedv1.Column{Id: 3, Name: "currency", Type: fairfeedv1.Column_VARCHAR, OriginalDefault: new("EUR")})
+	})})
+	h.expectFromBoth("t=1|before|EUR")
+}
+
+func TestATableThatThePartsDefineDifferentlyIsListedAndNotRead(t *testing.T) {
+	t.Parallel()
+	f, table := parquetFixture(t, ""), sinktest.Table(1, "t")
+	for number, defined := range []*fairfeedv1.Table{table, edited(table, func(t *fairfeedv1.Table) { t.Columns = t.Columns[:1] })} {
+		part := tablesPart(t, 1, 1<<30)
+		part.Number, part.Count = number, 2
+		must(t, f.openTables(part, defined).Flush(whole))
+	}
+	f.expectFromDuckDB("SELECT name FROM tables", "t")
+	const why = "some parts have yet to store"
+	if got, err := f.duckDB("FROM table_rows('shop', 't')"); err == nil || !strings.Contains(got, why) {
+		t.Errorf("DuckDB gives %q and %v", got, err)
+	}
+	f.expectErrorFromSpark(why)
+}
+
+func TestAPlaceStaysAnArchiveWhateverItsURISays(t *testing.T) {
+	h := newHistory(t, sinkkind.Skips{Delete: true}, sinktest.Table(1, "t"))
+	for number := range 2 {
+		part := tablesPart(t, 2, 1<<30)
+		part.Number, part.Count = number, 2
+		_, err := h.sink.Open(t.Context(), h.env, part)
+		sinktest.Stops(t, err, "--skip delete")
+	}
+}

@@ -1,0 +1,133 @@
+package tables
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The oracle of an archive that skips only deletes. Whenever it shows a watermark:
+//
+//  1. Each of the source's rows is in its table, once.
+//  2. Each row that the source has deleted is in some table, once, with its value.
+//  3. No row is left that a TRUNCATE or a DROP has destroyed.
+//
+// A row that is to be deleted or destroyed has a value of its own in the column n, by which the oracle finds it.
+
+var tracerCell = regexp.MustCompile(`"n":"(9\d\d\d)"`)
+
+// purges follows the tracers of one trial.
+type purges struct {
+	*trial
+	// tracers counts those so far, and byTable has the ones that the archive must have.
+	tracers int
+	byTable map[string][]string
+}
+
+func (r *trial) beginPurges() *purges {
+	p := &purges{trial: r, byTable: map[string][]string{}}
+	if strings.HasPrefix(r.uri, "file:") { // The manual's reader takes Parquet.
+		r.ask("update", fmt.Sprintf("--sink 'file:%s-parquet?format=parquet&%s'", r.database, quick))
+		place := tableFolder(filepath.Join(r.dir, r.database+"-parquet"))
+		r.watermark, r.rows, r.backUp = place.watermark, func() []string { return place.linesInDuckDB(r) }, nil
+	}
+	all := r.rows
+	r.rows = func() (lines []string) {
+		present := map[string]bool{}
+		for _, line := range r.lines() {
+			present[rowName(line)] = true
+		}
+		for _, line := range all() {
+			if tracer := tracerCell.FindStringSubmatch(line); tracer != nil {
+				lines = append(lines, "the deleted row "+tracer[1])
+			} else if present[rowName(line)] {
+				lines = append(lines, line)
+			}
+		}
+		return lines
+	}
+	r.kept = func(lines []string) []string {
+		return append(lines, slices.Concat(slices.Collect(maps.Values(p.byTable))...)...)
+	}
+	return p
+}
+
+func rowName(line string) string { return strings.Fields(line)[0] + idCell.FindString(line) }
+
+func (f tableFolder) linesInDuckDB(r *trial) (lines []string) {
+	for _, table := range f.inDuckDB(r.t, "SELECT name FROM tables") {
+		for _, cells := range f.inDuckDB(r.t, fmt.Sprintf("SELECT COLUMNS(*)::VARCHAR FROM table_rows('%s', '%s')", r.database, table["name"])) {
+			lines = append(lines, lineOf(table["name"], cells))
+		}
+	}
+	return lines
+}
+
+// purge has each of some tables get a row, and lose it again.
+func (p *purges) purge(tables ...string) {
+	for _, table := range tables {
+		p.tracers++
+		p.run(fmt.Sprintf("INSERT %s (id, n) VALUES (%d, %d); DELETE FROM %[1]s WHERE id = %[2]d", table, 500+p.tracers, 9000+p.tracers))
+		p.byTable[table] = append(p.byTable[table], fmt.Sprint("the deleted row ", 9000+p.tracers))
+	}
+}
+
+// replay makes some changes, and then seeks back to before them.
+func (p *purges) replay(statements string) {
+	before := p.now()
+	p.step("UPDATE a SET n = n + 1 WHERE id = 1; UPDATE p SET n = n + 1 WHERE id = 1; " + statements)
+	p.ask("seek", fmt.Sprint("--force --to ", before))
+	p.judge("a seek back over " + statements)
+}
+
+func (r *trial) playPurges() {
+	p := r.beginPurges()
+	p.purge("a", "b", "p")
+	delete(p.byTable, "b")
+	delete(p.byTable, "p")
+	p.step("TRUNCATE b; INSERT b (id) VALUES (1); ALTER TABLE p TRUNCATE PARTITION p1")
+
+	p.purge("b", "p")
+	p.replay("ALTER TABLE p PARTITION BY HASH (id) PARTITIONS 2")
+	p.replay("ALTER TABLE a ADD m INT; UPDATE a SET m = 1")
+	p.purge("a")
+	p.step(`CREATE TABLE _a_gho LIKE a; INSERT _a_gho SELECT * FROM a; RENAME TABLE a TO _a_del, _a_gho TO a; DROP TABLE _a_del`)
+	p.purge("a")
+	p.step("ALTER TABLE a CHANGE price cost DECIMAL(12,3)")
+
+	p.ask("change", "--force --remove-table "+p.database+".b")
+	p.run("DROP TABLE b")
+	p.judge("a table is left out")
+	export := must(exportOf(p.t.Context(), p.api, p.database))
+	p.step("UPDATE a SET n = 0 WHERE id = 2; ALTER TABLE p ADD PARTITION PARTITIONS 1")
+	p.ask("delete", "--force")
+	must(p.api.ImportSubscriptions(p.t.Context(), export))
+	p.judge("an import")
+
+	if p.backUp != nil && !p.adopts() { // A replica's own tables are the whole server's.
+		p.pause()
+		restore := p.backUp()
+		p.ask("resume", "")
+		p.purge("a")
+		p.step("UPDATE a SET n = 0 WHERE id = 3")
+		p.pause()
+		restore()
+		p.ask("resume", "")
+		p.judge("a restore")
+	}
+	if p.adopts() {
+		p.purge("a")
+		p.judge("a delete")
+		p.ask("delete", "--force")
+		p.run(`CREATE TABLE next (id INT PRIMARY KEY, m INT, n INT); INSERT next SELECT id, m, n FROM a; RENAME TABLE a TO old, next TO a; DROP TABLE old`)
+		p.ask("create", fmt.Sprintf("--table '%s.*' --sink '%s&adopt=true' --skip delete", p.database, p.uri))
+		p.judge("an adoption")
+	}
+}
+
+func (p *purges) adopts() bool {
+	return strings.HasPrefix(p.uri, "mysql:") || strings.HasPrefix(p.uri, "postgres:")
+}
