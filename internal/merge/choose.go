@@ -32,8 +32,6 @@ const (
 	outrunAfter = 400 * time.Millisecond
 	// With no second copy to race, a leg is compared with the stream's others. Their shards may be a round apart.
 	trailsAfter = 1500 * time.Millisecond
-	// A puller that was left is tried again only once its answers have been sound for provenAfter.
-	provenAfter = 3 * time.Second
 	// A suspected puller gets lastChance to answer a probe once the others have.
 	lastChance = 25 * time.Millisecond
 	// A snapshot moves for roomToMove times the room. Pullers whose links are equally full differ by less.
@@ -50,6 +48,8 @@ type answer struct {
 	handicap time.Duration
 	// outruns says that the present leg has waited too long for what this puller had.
 	outruns bool
+	// unproven says that the piece has left this puller, and has lately found it behind on the piece's keys.
+	unproven bool
 }
 
 // reach returns how far the piece could expect to be at that puller, or 0.
@@ -62,7 +62,7 @@ func (a answer) reach() uint64 {
 
 // proven reports whether that puller is fit to have back the legs that left it for the other.
 func (a answer) proven(other answer) bool {
-	return a.GetAbreast() && (a.Covers || other.starts()) && a.hearsAsMuch(other) && a.handicap == 0 && !a.Slow && (!a.Late || other.GetLate())
+	return a.GetAbreast() && (a.Covers || other.starts()) && a.hearsAsMuch(other) && a.handicap == 0 && !a.unproven && !a.Slow && (!a.Late || other.GetLate())
 }
 
 // ready reports whether a move to that puller would cost little.
@@ -176,10 +176,8 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	latest := at()
 	latest.movedForRoom = p.movedForRoom
 	p.race.judge(answers, candidates, current, latest)
-	for i, left := range answers[:current] {
-		if left.ProbeResponse != nil && (!left.Abreast || !left.hearsAsMuch(answers[current])) {
-			p.merger.record.Prolong(candidates[i], provenAfter+2*latest.probeRest)
-		}
+	if i := slices.Index(candidates[:current], p.left.puller); i >= 0 {
+		p.left.compare(&answers[i], answers[current], latest)
 	}
 	p.heldAtPuller = answers[current].ProbeResponse != nil && answers[current].ResolvedTs < tso.Add(latest.progress.TS, trailsAfter)
 	p.insists = insists(answers[max(slices.Index(candidates, p.owner()), 0)], answers[current], latest, p.insists)
@@ -202,30 +200,51 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	p.cutOffSince = time.Time{}
 	if answers[best].outruns || best > current && !answers[current].refused && !forRoom {
 		p.merger.record.Leave(p.puller, max(tso.Sub(max(answers[best].GetResolvedTs(), latest.progress.TS), latest.progress.TS), outrunAfter))
+		here := answers[current]
+		p.left = departure{puller: p.puller, lostRace: answers[best].outruns && here.ProbeResponse != nil && here.hearsAsMuch(answers[best])}
+	}
+	if candidates[best] == p.owner() && answers[best].ProbeResponse != nil {
+		p.stranded.Store(false)
 	}
 	return candidates[best]
 }
 
 // candidates lists home, the slice's pullers, and then the present one if it is not among them, as those may not be ready.
-// The longer none of them answers, the more owners of the following slices are added. So all streams settle on the same substitute.
+// The longer none of them answers, the more substitutes are added: the puller of the reader's zone, the owners of the
+// following slices, and then their heirs. So all of a zone's streams settle on the same one.
 func (p *piece) candidates(home string) []string {
-	others := slices.DeleteFunc(slices.Clone(*p.pullers.Load()), func(puller string) bool { return puller == home })
-	candidates := append([]string{home}, others...)
-	if !slices.Contains(candidates, p.puller) {
-		candidates = append(candidates, p.puller)
+	var rounds int
+	if !p.unansweredSince.IsZero() {
+		rounds = int(time.Since(p.unansweredSince) / deadAfter)
 	}
-	if p.unansweredSince.IsZero() {
+	if rounds > 0 {
+		p.stranded.Store(true)
+	}
+	if p.stranded.Load() {
+		home = p.owner()
+	}
+	candidates := distinct(slices.Concat([]string{home}, *p.pullers.Load(), []string{p.puller}))
+	if rounds == 0 {
 		return candidates
 	}
 	all := p.merger.layouts.current.Load().Slices
 	own := slices.IndexFunc(all, func(s *fairfeedv1.Slice) bool { return keys.FromProto(s.Range).Contains(p.span.Start) })
-	most := len(candidates) + int(time.Since(p.unansweredSince)/deadAfter)
+	var owners, heirs []string
 	for _, slice := range slices.Concat(all[own:], all[:own]) {
-		if owner := slice.Pullers[0]; len(candidates) < most && !slices.Contains(candidates, owner) {
-			candidates = append(candidates, owner)
+		owners, heirs = append(owners, slice.Pullers[0]), append(heirs, slice.Pullers[1:]...)
+	}
+	known := distinct(slices.Concat(candidates, []string{p.path().near}, owners, heirs))
+	return known[:min(len(candidates)+rounds*rounds, len(known))]
+}
+
+// distinct keeps the first mention of each puller.
+func distinct(pullers []string) (kept []string) {
+	for _, puller := range pullers {
+		if !slices.Contains(kept, puller) {
+			kept = append(kept, puller)
 		}
 	}
-	return candidates
+	return kept
 }
 
 // probe returns each candidate's answer.
@@ -245,7 +264,8 @@ func (p *piece) probe(ctx context.Context, candidates []string, current int, lat
 	ask := func(i int) {
 		leg, handicap := p.leg(candidates[i], at), p.merger.record.Handicap(candidates[i])
 		leg.Away = i < current
-		leg.Outrun = leg.Away && handicap > 0 && !at.stalled && !at.scanning || i == current && p.trails(at)
+		keepsUp := p.heldAtPuller && !at.stalled && !at.scanning
+		leg.Outrun = leg.Away && keepsUp && p.left.foundSlow(candidates[i], handicap) || i == current && p.trails(at)
 		response, err := p.merger.Cluster.Probe(ctx, candidates[i], leg)
 		answers[i] = answer{
 			ProbeResponse: response, refused: status.Code(err) == codes.Unavailable && ctx.Err() == nil, final: Final(err) && !protocol.IsTooOld(err),

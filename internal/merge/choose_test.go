@@ -203,3 +203,37 @@ func TestNewKeysBeginAtTheHeirOfAPullerThatTheStreamHasLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamReturnsFromASubstituteAfterACutAndBlamesNobody(t *testing.T) {
+	script(t, plenty, 4*writeFor, func(t *testing.T, c *fakeCluster) {
+		// Each puller is the heir of the other's slice. A third stands in.
+		c.cut([]int{10, 20}, []string{"a", "b"}, []string{"b", "a"}, []string{"c", "a"})
+		c.wantLegsSoon(t, map[string]int{"a": 1, "b": 1, "c": 1})
+		c.set("a", condition{hung: true})
+		c.set("b", condition{hung: true})
+		time.Sleep(15 * time.Second)
+		c.wantLegsSoon(t, map[string]int{"c": 3})
+		c.set("a", condition{noCopies: true})
+		c.set("b", condition{noCopies: true})
+		time.Sleep(2 * time.Second)
+		c.locked(func() { c.blames = 0 })
+		time.Sleep(10 * time.Second)
+		c.wantLegsSoon(t, map[string]int{"a": 1, "b": 1, "c": 1})
+		c.locked(func() {
+			if c.blames > 0 {
+				t.Errorf("it has called a sound puller slow %d times", c.blames)
+			}
+		})
+	})
+}
+
+func TestAPullerThatOwnsNothingStandsIn(t *testing.T) {
+	script(t, plenty, 2*writeFor, func(t *testing.T, c *fakeCluster) {
+		c.cut([]int{10}, []string{"a", "b"}, []string{"b", "c"})
+		c.wantLegsSoon(t, map[string]int{"a": 1, "b": 1})
+		c.set("a", condition{down: true})
+		c.set("b", condition{down: true})
+		time.Sleep(2 * deadAfter)
+		c.wantLegsSoon(t, map[string]int{"c": 2})
+	})
+}

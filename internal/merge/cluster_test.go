@@ -52,6 +52,10 @@ type condition struct {
 	fullWait time.Duration
 	// brittle has it answer probes, and fail every leg.
 	brittle bool
+	// noProxy has it refuse the legs that come only because it is near.
+	noProxy bool
+	// noCopies has it follow only the slices that it owns.
+	noCopies bool
 }
 
 // fakeCluster serves legs, as package leg promises to, from a store whose
@@ -78,10 +82,10 @@ type fakeCluster struct {
 	open map[string]int
 	// reads and probes count all calls. The first so many legs are lost: they say nothing more, though their pullers are well.
 	reads, probes, lost int
-	// joins counts the legs of joined pieces.
-	joins     int
-	probeRest time.Duration
-	sentBytes int
+	// joins counts the legs of joined pieces, and blames the probes that have called a puller outrun.
+	joins, blames int
+	probeRest     time.Duration
+	sentBytes     int
 	// pause and probeDelay are the least that a message and a probe take.
 	pause, probeDelay time.Duration
 }
@@ -199,6 +203,17 @@ func (c *fakeCluster) Probe(ctx context.Context, puller string, leg *pullerv1.Le
 	if err != nil {
 		return nil, err
 	}
+	if leg.Outrun {
+		c.locked(func() { c.blames++ })
+	}
+	if leg.Near && v.state.noProxy {
+		return nil, errUnavailable
+	}
+	c.locked(func() {
+		for _, slice := range c.layout.Slices {
+			v.state.cold = v.state.cold || v.state.noCopies && keys.FromProto(slice.Range).Contains(string(leg.Span.Start)) && slice.Pullers[0] != puller
+		}
+	})
 	abreast := !v.state.cold && tso.Add(v.resolved, time.Second) >= leg.ProgressTs
 	if v.state.cold {
 		v.resolved = 0
@@ -214,7 +229,7 @@ func (c *fakeCluster) Read(ctx context.Context, puller string, request *pullerv1
 		wait.Sleep(ctx, state.fullWait)
 		return status.Error(codes.Unavailable, "no memory")
 	}
-	if state.brittle {
+	if state.brittle || state.noProxy && request.Leg.Near {
 		return errUnavailable
 	}
 	c.locked(func() { c.open[puller]++ })

@@ -178,7 +178,8 @@ func (h *legHealth) received() {
 	h.credit = min(h.credit+creditPerWait*h.receivedAt.Sub(h.lastHeard), maxCredit)
 }
 
-func (h *legHealth) delivered(progressed bool, at place) {
+// delivered reports whether the leg has lost little ground.
+func (h *legHealth) delivered(progressed bool, at place) (keepsUp bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
@@ -204,6 +205,7 @@ func (h *legHealth) delivered(progressed bool, at place) {
 	case progressed && !at.watched() && !h.warned && h.behind < h.patienceLocked():
 		h.alarm.Reset(h.patienceLocked() - h.behind)
 	}
+	return h.behind < trailsAfter
 }
 
 // stalledLocked returns how much later than at its best the leg is.

@@ -30,6 +30,8 @@ type piece struct {
 	// pullers lists the slice's owner, then its heir.
 	pullers   atomic.Pointer[[]string]
 	selection atomic.Pointer[pullerv1.Selection]
+	// stranded says that neither home nor the slice's pullers have answered for a while. Zones count again once it is back at the owner.
+	stranded atomic.Bool
 
 	// The merger takes reports from urgent alone while this piece is the slowest, and offers says that one is waiting.
 	urgent chan report
@@ -57,6 +59,7 @@ type piece struct {
 	// puller began to hear less of the store than another. Each is zero while that is not so.
 	unansweredSince, cutOffSince time.Time
 	race                         race
+	left                         departure
 	// insists is passed on to pullers that may be heirs.
 	insists bool
 	// heldAtPuller says that its puller had little more to send at the last probe.
@@ -186,7 +189,10 @@ func (p *piece) read(ctx context.Context) (place, error) {
 		}
 		highTS := p.progress.highTS
 		err := p.deliver(ctx, message)
-		health.delivered(progressed, p.place())
+		keepsUp := health.delivered(progressed, p.place())
+		if last := p.merger.furthest.Load(); keepsUp && (last == nil || message.ResolvedTs > last.ts) {
+			p.merger.furthest.Store(&milestone{p.puller, message.ResolvedTs})
+		}
 		return cmp.Or(err, p.noteSteadiness(message, highTS))
 	})
 	cancel(err)
@@ -207,7 +213,7 @@ func (p *piece) read(ctx context.Context) (place, error) {
 func (p *piece) leg(puller string, at place) *pullerv1.Leg {
 	leg := &pullerv1.Leg{
 		Reader: p.merger.Plan.Reader, Span: p.span.Proto(), ProgressTs: at.progress.TS, Ahead: at.progress.Ahead.Proto(), Established: at.established,
-		Selection: p.selection.Load(), Insists: p.insists, Zone: p.merger.Zone, Near: puller == at.home && puller != p.owner(),
+		Selection: p.selection.Load(), Insists: p.insists, Zone: p.merger.Zone, Near: puller == at.home && puller != p.owner() && !p.stranded.Load(),
 	}
 	for _, member := range p.members {
 		leg.Spans = append(leg.Spans, member.span.Proto())
@@ -250,9 +256,6 @@ func (p *piece) pass(ctx context.Context, message *pullerv1.ReadResponse) error 
 		return err
 	}
 	p.progress.record(message)
-	if last := p.merger.furthest.Load(); last == nil || message.ResolvedTs > last.ts {
-		p.merger.furthest.Store(&milestone{p.puller, message.ResolvedTs})
-	}
 	if !message.Snapshot {
 		p.progress.highTS = max(p.progress.highTS, p.delivered.add(message.Changes, p.progress.Progress))
 	}

@@ -7,8 +7,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
-// Two pullers show one round of the store up to sameRound apart.
-const sameRound = 150 * time.Millisecond
+const (
+	// Two pullers show one round of the store up to sameRound apart.
+	sameRound = 150 * time.Millisecond
+	// A puller that a piece has left is tried again only once its answers have been sound for provenAfter.
+	provenAfter = 3 * time.Second
+)
 
 // race times a leg against the furthest of the other pullers. It compares no clocks, and a transaction holds both back alike.
 type race struct {
@@ -35,15 +39,39 @@ func (r *race) judge(answers []answer, candidates []string, current int, at plac
 	}
 }
 
-// milestone is how far a leg from a puller has come.
+// departure is what a piece has measured of the puller that it last left, beside another that follows the same keys.
+// The stream's record only says which pullers to pass over, and is no evidence against any.
+type departure struct {
+	puller string
+	// lostRace says that the puller answered and heard the store, and yet was slower. Only work can show that, so it stands until the next try.
+	lostRace bool
+	// unanswered says that the last probe timed out there alone.
+	unanswered    bool
+	unprovenUntil time.Time
+}
+
+// compare takes the answers of the puller that was left, which it may mark, and of the present one.
+func (d *departure) compare(left *answer, here answer, at place) {
+	d.unanswered = left.ProbeResponse == nil && !left.refused && here.ProbeResponse != nil
+	if left.GetResolvedTs() != 0 && (!left.Abreast || !left.hearsAsMuch(here)) {
+		d.unprovenUntil = time.Now().Add(provenAfter + 2*at.probeRest)
+	}
+	left.unproven = time.Now().Before(d.unprovenUntil)
+}
+
+func (d *departure) foundSlow(puller string, handicap time.Duration) bool {
+	return puller == d.puller && (d.lostRace && handicap > 0 || d.unanswered || time.Now().Before(d.unprovenUntil))
+}
+
+// milestone is how far a leg that keeps up has come, and from which puller.
 type milestone struct {
 	puller string
 	ts     uint64
 }
 
-// trails reports whether the piece keeps losing ground to one from another puller, though its own has more to send.
-// It says so in its probes, and if most readers do, the layout takes keys from that puller.
+// trails reports whether the piece keeps losing ground though its puller has more to send, while one from another puller keeps up.
+// With no second copy there is no other sign of a slow path. The piece says so in its probes, and the puller weighs that by host.
 func (p *piece) trails(at place) bool {
 	furthest := p.merger.furthest.Load()
-	return at.behind > trailsAfter && !p.heldAtPuller && furthest.puller != p.puller && tso.Sub(furthest.ts, at.progress.TS) > trailsAfter
+	return at.behind > trailsAfter && !p.heldAtPuller && furthest != nil && furthest.puller != p.puller && tso.Sub(furthest.ts, at.progress.TS) > trailsAfter
 }

@@ -53,7 +53,7 @@ func (p *piece) path() path {
 func (p *piece) home() string {
 	path, memory := p.path(), p.merger.Memory
 	mayRewind := p.puller != path.near && (p.delivered.lostTS > p.progress.TS || memory.Used() >= memory.Free())
-	if !p.progress.established || len(p.progress.unscanned) > 0 || mayRewind {
+	if !p.progress.established || len(p.progress.unscanned) > 0 || mayRewind || p.stranded.Load() {
 		return path.owner
 	}
 	return path.near

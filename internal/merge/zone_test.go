@@ -93,3 +93,28 @@ func TestAZonesPullersAreProxiesForEqualSharesOfTheOthers(t *testing.T) {
 		t.Errorf("the proxies have %v owners", served)
 	}
 }
+
+func TestTheNearPullerStandsInOnceNoOtherAnswers(t *testing.T) {
+	for name, fault := range map[string]condition{"down": {down: true}, "hung": {hung: true}} {
+		t.Run(name, func(t *testing.T) {
+			inZone(t, "east", plenty, func(t *testing.T, c *fakeCluster) {
+				c.wantLegsSoon(t, map[string]int{"d": 1})
+				c.set("a", fault)
+				c.set("b", fault)
+				c.set("d", condition{noProxy: true})
+				c.locked(func() { c.lost = c.reads })
+				time.Sleep(5 * deadAfter)
+				c.wantLegsSoon(t, map[string]int{"d": 1})
+				var opened int
+				c.locked(func() { c.pullers, opened = map[string]condition{}, c.reads })
+				time.Sleep(20 * time.Second)
+				c.wantLegsSoon(t, map[string]int{"d": 1})
+				c.locked(func() {
+					if c.reads == opened {
+						t.Error("it still has the near puller follow the keys")
+					}
+				})
+			})
+		})
+	}
+}

@@ -33,9 +33,8 @@ func (p *Puller) otherPullers() []string {
 
 func (p *Puller) measureHealth() health.Health {
 	own := health.Health{Delay: p.feed.Delay(), Cause: "it reads the store's changes late"}
-	// Once its readers are fresh elsewhere the delay stops growing, and the layout takes its time.
-	if behind, most := p.legs.Outrun(); most {
-		own = health.Health{Delay: max(behind, 2*health.Margin), Cause: "its streams come later than other pullers'"}
+	if behind, most := p.legs.Outrun(p.health.HasFullLink); most {
+		own = health.Health{Delay: max(own.Delay, behind), Outrun: true, Cause: "its streams come later than other pullers'"}
 	}
 	if suspect := p.headroom.Suspect(); suspect != "" {
 		own.Cause += ", and " + suspect

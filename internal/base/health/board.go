@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
@@ -84,7 +82,7 @@ func (b *Board) Run(ctx context.Context) {
 		b.mu.Lock()
 		own.Delay = max(own.Delay, time.Since(b.sampledAt)-2*interval) // The process may have been paused.
 		if !own.Late() && b.hasBadPathLocked() {
-			own.Delay, own.Cause = 2*Margin, "its path to the other pullers is slow"
+			own.Outrun, own.Cause = true, "its path to the other pullers is slow"
 		}
 		if own.HasRoom() && !holdsBack {
 			b.shortage = max(b.shortage-interval, 0)
@@ -137,8 +135,7 @@ func (b *Board) ask(ctx context.Context, address string, p *peer) {
 	defer b.mu.Unlock()
 	*p = peer{tardyUntil: p.tardyUntil, said: Health{
 		Delay: time.Duration(answer.GetDelayMs()) * time.Millisecond, Cause: answer.GetCause(), Congested: answer.GetCongested(), Saturated: answer.GetSaturated(),
-		Scanning: answer.GetScanning(),
-		Gone:     err != nil && status.Code(err) != codes.Unimplemented, // A puller of the last release has answered, and counts as fresh.
+		Scanning: answer.GetScanning(), Outrun: answer.GetOutrun(), Gone: err != nil,
 	}}
 	if !p.said.Late() && time.Since(asked) > Margin {
 		p.tardyUntil = time.Now().Add(tardyFor)
@@ -163,7 +160,8 @@ func (b *Board) hasBadPathLocked() bool {
 func (b *Board) Answer() *peerv1.HeartbeatResponse {
 	own := b.Of(b.config.Self)
 	return &peerv1.HeartbeatResponse{
-		DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause, Congested: own.Congested, Saturated: own.Saturated, Scanning: own.Scanning,
+		DelayMs: uint64(own.Delay.Milliseconds()), Cause: own.Cause, Congested: own.Congested, Saturated: own.Saturated,
+		Scanning: own.Scanning, Outrun: own.Outrun,
 	}
 }
 
@@ -178,7 +176,7 @@ func (b *Board) ofLocked(address string) Health {
 	if address == b.config.Self {
 		lasting := b.samples[lastingSamples-1]
 		for _, sample := range b.samples {
-			lasting.Delay = min(lasting.Delay, sample.Delay)
+			lasting.Delay, lasting.Outrun = min(lasting.Delay, sample.Delay), lasting.Outrun && sample.Late()
 		}
 		return lasting
 	}
@@ -221,9 +219,20 @@ func (b *Board) Avoids(address string) bool {
 // HasBetterPath reports whether a stream that waits for the network to host might be fresher at another puller.
 // It would not if half of the others wait for that host too, since the link that is full is then the host's own.
 func (b *Board) HasBetterPath(host string) bool {
+	free, congested := b.pathsTo(host)
+	return free > congested
+}
+
+// HasFullLink reports whether the host's own link is full, by the same measure.
+func (b *Board) HasFullLink(host string) bool {
+	free, congested := b.pathsTo(host)
+	return congested > 0 && congested >= free
+}
+
+// pathsTo counts the peers that wait for the network to host, and the others that have room.
+func (b *Board) pathsTo(host string) (free, congested int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	free, congested := 0, 0
 	for address := range b.peers {
 		if other := b.ofLocked(address); slices.Contains(other.Congested, host) {
 			congested++
@@ -231,5 +240,5 @@ func (b *Board) HasBetterPath(host string) bool {
 			free++
 		}
 	}
-	return free > congested
+	return free, congested
 }

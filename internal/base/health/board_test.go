@@ -54,15 +54,14 @@ func TestAPullerIsSlowOnlyBesideOneThatIsFresh(t *testing.T) {
 		peer                      machine
 		slow, peerSlow, declining bool
 	}{
-		"both are fresh":           {},
-		"within the margin":        {own: Margin},
-		"it alone is late":         {own: s, slow: true, declining: true},
-		"the peer alone is late":   {peer: machine{delay: s}, peerSlow: true},
-		"both are late":            {own: 5 * s, peer: machine{delay: 9 * s}, declining: true},
-		"the peer is far worse":    {own: s, peer: machine{delay: 9 * s}},
-		"the peer is frozen":       {own: 9 * s, peer: machine{frozen: true}},
-		"the peer is dead":         {peer: machine{code: codes.Unavailable}, peerSlow: true},
-		"the peer is of a release": {own: s, peer: machine{code: codes.Unimplemented}, slow: true, declining: true},
+		"both are fresh":         {},
+		"within the margin":      {own: Margin},
+		"it alone is late":       {own: s, slow: true, declining: true},
+		"the peer alone is late": {peer: machine{delay: s}, peerSlow: true},
+		"both are late":          {own: 5 * s, peer: machine{delay: 9 * s}, declining: true},
+		"the peer is far worse":  {own: s, peer: machine{delay: 9 * s}},
+		"the peer is frozen":     {own: 9 * s, peer: machine{frozen: true}},
+		"the peer is dead":       {peer: machine{code: codes.Unavailable}, peerSlow: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			board := run(t, func() time.Duration { return c.own }, c.peer)

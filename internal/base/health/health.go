@@ -17,6 +17,8 @@ const (
 type Health struct {
 	// Delay is how much later than usual live changes pass through it. No open transaction, slow consumer or single storage node counts.
 	Delay time.Duration
+	// Outrun says that its readers or its peers find other pullers quicker to reach. Once the readers have left, no delay shows that.
+	Outrun bool
 	// Cause says in a few words what is slow about it, while it is late.
 	Cause string
 	// Saturated says that it has no room for its own work, or has lately had none: a full puller is fresh for a moment now and then.
@@ -30,11 +32,11 @@ type Health struct {
 }
 
 // Late reports whether it delays changes, whoever is to blame.
-func (h Health) Late() bool { return h.Gone || h.Delay > Margin }
+func (h Health) Late() bool { return h.Gone || h.Outrun || h.Delay > Margin }
 
 // WorseThan reports whether work would be clearly fresher at the other. Two that both fall behind are never that far apart for long.
 func (h Health) WorseThan(other Health) bool {
-	return !other.Gone && (h.Gone || h.Delay > 2*other.Delay+Margin)
+	return !other.Gone && (h.Gone || h.Outrun && !other.Late() || h.Delay > 2*other.Delay+Margin)
 }
 
 // HasRoom reports whether it is an alternative for more work.

@@ -51,13 +51,3 @@ func (r *Record) Handicap(place string) time.Duration {
 	}
 	return 0
 }
-
-// Prolong has a place that is passed over stay so for at least that long, since it has just shown that it is still unfit.
-func (r *Record) Prolong(place string, least time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if last := r.left[place]; time.Until(last.until) > 0 && time.Until(last.until) < least {
-		last.until = time.Now().Add(least)
-		r.left[place] = last
-	}
-}

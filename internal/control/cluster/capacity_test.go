@@ -12,6 +12,39 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 )
 
+// bench checks once a second, among shards of equal weight. Its hand-overs take a second.
+type bench struct {
+	relief relief
+	state  state
+	work   *layout.Profile
+	now    time.Time
+	recuts int
+}
+
+func newBench(pullers ...string) *bench {
+	b := &bench{relief: newRelief(defaultTiming.forget), work: new(layout.Profile), now: time.Unix(0, 0)}
+	for shard := range shardCount {
+		b.work.AddShards(shardKey(shard), 1)
+	}
+	plan := layout.Cut(b.work, pullers)
+	b.state = state{seats: pullers, plan: plan, live: plan}
+	return b
+}
+
+// load returns what a puller owns, as a multiple of the mean.
+func (b *bench) load(addr string) float64 {
+	return b.state.plan.Owned(b.work)[addr] / b.work.Total() * float64(len(b.state.seats))
+}
+
+func (b *bench) check(reports survey, beats heartbeats) (relieved []string) {
+	b.now = b.now.Add(time.Second)
+	measure := func(layout.Layout) scale { return func(layout.Cost) *layout.Profile { return b.work } }
+	before := b.state.plan
+	b.state, relieved = b.relief.decide(check{b.now, layout.Roster{Serving: b.state.seats}, b.state.plan, reports, beats, measure}, b.state)
+	b.state.live, b.recuts = before, b.recuts+min(len(relieved), 1)
+	return relieved
+}
+
 // limping is a model cluster whose pullers all claim four cores. Those that have fewer fall behind, and name no shortage.
 type limping struct {
 	pullers []string
@@ -22,33 +55,21 @@ type limping struct {
 
 // play checks once a second for five minutes. It returns the recuts, and the longest delay of the last minute.
 func (m limping) play() (recuts int, lastDelay time.Duration) {
-	work := new(layout.Profile)
-	for shard := range shardCount {
-		work.AddShards(shardKey(shard), 1)
-	}
-	plan, s, delays := layout.Cut(work, m.pullers), newStrain(), map[string]time.Duration{}
-	cfg := Config{Health: func(addr string) health.Health { return health.Health{Delay: delays[addr]} }}
-	p := &pass{roster: layout.Roster{Serving: m.pullers}}
+	b, beats := newBench(m.pullers...), heartbeats{}
 	for second := range 300 {
 		reports := survey{}
 		for _, addr := range m.pullers {
-			need := max(plan.Owned(work)[addr]/work.Total()*m.usual*float64(len(m.pullers)), 1e-9)
-			delays[addr] = max(delays[addr]+time.Duration((1-min(m.cores[addr]/need, 5))*float64(time.Second)), 0)
+			need := max(b.load(addr)*m.usual, 1e-9)
+			beats[addr] = health.Health{Delay: max(beats[addr].Delay+time.Duration((1-min(m.cores[addr]/need, 5))*float64(time.Second)), 0)}
 			if second > 240 {
-				lastDelay = max(lastDelay, delays[addr])
+				lastDelay = max(lastDelay, beats[addr].Delay)
 			}
 			use := min(need, m.cores[addr])
 			reports[addr] = report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{{Name: string(capacity.CPU), Use: use, LiveUse: use, Limit: 4}}}}
 		}
-		if len(s.observe(m.pullers, reports, p.delaysOfSlow(cfg))) == 0 {
-			continue
-		}
-		if next := s.relieve(plan, m.pullers, nil, func(layout.Cost) *layout.Profile { return work }); !next.Equal(plan) {
-			s.settling, s.givers = strainedChecks, plan.Givers(next)
-			plan, recuts = next, recuts+1
-		}
+		b.check(reports, beats)
 	}
-	return recuts, lastDelay
+	return b.recuts, lastDelay
 }
 
 func TestKeysGoByWhatEachPullerCanCarry(t *testing.T) {
@@ -82,39 +103,29 @@ func TestKeysGoByWhatEachPullerCanCarry(t *testing.T) {
 // since they let some streams fall behind, and whichever is best off for the moment seems to have room.
 func TestNothingMovesAmongPullersThatAreFullInTurn(t *testing.T) {
 	for seed := range uint64(20) {
-		random, work, pullers := rand.New(rand.NewPCG(seed, 0)), new(layout.Profile), []string{"a", "b", "c", "d", "e", "f"}
-		for shard := range shardCount {
-			work.AddShards(shardKey(shard), 1)
-		}
-		plan, s, cores, owed := layout.Cut(work, pullers), newStrain(), map[string]float64{}, map[string]float64{}
-		cfg := Config{Health: func(addr string) health.Health { return health.Health{Saturated: owed[addr] > 0} }}
-		p, recuts := &pass{roster: layout.Roster{Serving: pullers}}, 0
+		random, pullers := rand.New(rand.NewPCG(seed, 0)), []string{"a", "b", "c", "d", "e", "f"}
+		b, cores, owed, beats := newBench(pullers...), map[string]float64{}, map[string]float64{}, heartbeats{}
 		for second := range 300 {
 			reports := survey{}
 			for _, addr := range pullers {
 				if second%5 == 0 {
 					cores[addr] = 1.2 + 0.8*random.Float64()
 				}
-				need := 1.8 * plan.Owned(work)[addr] / work.Total() * float64(len(pullers))
+				need := 1.8 * b.load(addr)
 				if owed[addr] = max(owed[addr]+need-cores[addr], 0); owed[addr] > 0 {
 					need *= 0.75 // The rest counts as bulk work.
 				}
+				beats[addr] = health.Health{Saturated: owed[addr] > 0}
 				cpu := &fairfeedv1.Headroom_Resource{Name: string(capacity.CPU), Use: cores[addr], LiveUse: min(need, cores[addr]), Limit: 2}
 				if cpu.OverCapacity = cpu.LiveUse == cpu.Use; cpu.OverCapacity {
 					cpu.Limit = cpu.Use
 				}
 				reports[addr] = report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{cpu}}}
 			}
-			if len(s.observe(pullers, reports, nil)) == 0 {
-				continue
-			}
-			if next := s.relieve(plan, pullers, p.saturated(cfg), func(layout.Cost) *layout.Profile { return work }); !next.Equal(plan) {
-				s.settling, s.givers = strainedChecks, plan.Givers(next)
-				plan, recuts = next, recuts+1
-			}
+			b.check(reports, beats)
 		}
-		if recuts > 3 { // These come before all have fallen behind. By live use alone there are about forty.
-			t.Errorf("seed %d: %d recuts", seed, recuts)
+		if b.recuts > 3 { // These come before all have fallen behind. By live use alone there are about forty.
+			t.Errorf("seed %d: %d recuts", seed, b.recuts)
 		}
 	}
 }
@@ -129,10 +140,10 @@ func TestAPullerIsNotJudgedWhileItTakesUpKeys(t *testing.T) {
 		"it gets no further":         {func(check int) int { return min(50*check, 100) }, 3, 8},
 		"it keeps losing some nodes": {func(check int) int { return 1000 - check%5*100 }, 1, 4},
 	} {
-		s, pullers, check := newStrain(), []string{"a", "b"}, 0
+		b, check := newBench("a", "b"), 0
 		for ; check < 100; check++ {
 			reports := survey{"a": {shards: 1000, live: uint64(c.live(check)), room: new(fairfeedv1.Headroom)}}
-			if len(s.observe(pullers, reports, map[string]time.Duration{"a": time.Duration(1+check) * time.Second})) > 0 {
+			if len(b.check(reports, heartbeats{"a": {Delay: time.Duration(1+check) * time.Second}})) > 0 {
 				break
 			}
 		}

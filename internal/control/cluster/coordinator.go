@@ -16,7 +16,7 @@ import (
 
 // coordinator writes the layout while its member is the oldest one serving that does not stand aside.
 // It lives for one session. All it remembers is how long it has waited for
-// things, so a successor loses only time.
+// things and what pullers have lately carried, so a successor loses only time.
 type coordinator struct {
 	member *Member
 	cfg    Config
@@ -29,7 +29,7 @@ type coordinator struct {
 	strainChecked time.Time
 	loadChecked   time.Time
 	drift         layout.Drift
-	strain        strain
+	relief        relief
 	samples       []layout.Sample // the last that were complete
 	guessed       bool            // it has cut the plan by the census, and not yet by load
 }
@@ -43,10 +43,11 @@ type pass struct {
 	excused []string
 	// survey asks the pullers at most once, and only if a decision needs it.
 	survey func() survey
+	health heartbeats
 }
 
 func newCoordinator(m *Member) *coordinator {
-	return &coordinator{member: m, cfg: m.cfg, census: censusTaker{cfg: m.cfg}, began: time.Now(), loadChecked: time.Now(), strain: newStrain()}
+	return &coordinator{member: m, cfg: m.cfg, census: censusTaker{cfg: m.cfg}, began: time.Now(), loadChecked: time.Now(), relief: newRelief(m.cfg.timing.forget)}
 }
 
 func (c *coordinator) run(ctx context.Context) {
@@ -87,9 +88,9 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 		p.next.plan = p.roster.Zones.Separate(p.next.plan, heirs)
 	}
 	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(successor, owner, key string) bool {
-		return p.next.plan.Equal(p.state.plan) && !c.cfg.Health(successor).SlowBeside(c.cfg.Health(owner)) &&
+		return p.next.plan.Equal(p.state.plan) && !p.health[successor].SlowBeside(p.health[owner]) &&
 			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion()) &&
-			(p.survey().covers(successor, owner, key) || slices.Contains(p.roster.Draining, owner) || time.Since(c.revisionSeen) > lateLegPatience)
+			(p.survey().covers(successor, owner, key) || !p.health.canWait(owner, p.roster) || time.Since(c.revisionSeen) > lateLegPatience)
 	})
 	p.next.zones = p.zones()
 	if p.next.live.Equal(p.state.live) && p.next.plan.Equal(p.state.plan) && slices.Equal(p.next.seats, p.state.seats) &&
@@ -153,6 +154,10 @@ func (c *coordinator) callRoll(ctx context.Context, snap *snapshot) *pass {
 		}
 	}
 	p.roster = layout.Roster{Serving: slices.Concat(serving, p.excused), Draining: layout.Except(members, serving), Zones: zones}
+	p.health = heartbeats{}
+	for _, addr := range slices.Concat(members, p.excused) {
+		p.health[addr] = c.cfg.Health(addr)
+	}
 	for _, addr := range layout.Except(snap.state.seats, p.roster.Serving) {
 		if time.Since(c.absentSince[addr]) < c.cfg.timing.regroup {
 			p.roster.Expected = append(p.roster.Expected, addr)

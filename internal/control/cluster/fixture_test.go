@@ -22,6 +22,7 @@ import (
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/census/censustest"
@@ -56,6 +57,7 @@ type fixture struct {
 	storeDown  atomic.Bool
 	idle       atomic.Bool  // whether there is no subscription
 	hotShards  atomic.Int64 // the shards before this one are busy
+	saturated  atomic.Bool  // what all heartbeats say
 }
 
 func must[T any](value T, err error) T {
@@ -175,7 +177,8 @@ func (f *fixture) startOn(listener net.Listener, prepare ...func(*puller)) *pull
 
 func (f *fixture) config(self string) Config {
 	hot := func(context.Context, int) ([]tikv.HotShard, error) { return f.listedHot, nil }
-	return Config{HotShards: hot, Etcd: f.etcd, Self: self, Version: "test", Store: f, Peers: f.pool, Logger: slog.New(slog.DiscardHandler), timing: f.timing}
+	beat := func(string) health.Health { return health.Health{Saturated: f.saturated.Load()} }
+	return Config{Health: beat, HotShards: hot, Etcd: f.etcd, Self: self, Version: "test", Store: f, Peers: f.pool, Logger: slog.New(slog.DiscardHandler), timing: f.timing}
 }
 
 // startSettled starts n pullers, and a subscription once they have settled.

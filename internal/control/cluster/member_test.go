@@ -97,6 +97,16 @@ func TestAHandOverWaitsForLegsThatAreBehindTheSuccessorsLog(t *testing.T) {
 	f.checkEven(owner, newcomer)
 }
 
+func TestAHandOverWaitsForNoLateLegWhileAPullerLacksRoom(t *testing.T) {
+	f := newFixture(t)
+	owner := f.startSettled(1)[0]
+	owner.owing.Store(true)
+	f.saturated.Store(true)
+	newcomer := f.start()
+	f.settled(owner, newcomer)
+	f.checkEven(owner, newcomer)
+}
+
 func TestTheFirstCutSharesOutAHotRange(t *testing.T) {
 	f := newFixture(t)
 	for shard := range 6 {

@@ -1,13 +1,13 @@
 package cluster
 
 import (
-	"cmp"
-	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 )
@@ -15,41 +15,79 @@ import (
 const (
 	// A recut is weighed once a puller has been strained at strainedChecks more checks than it has not.
 	strainedChecks = 3
-	// A puller that returns from a pause has wakingChecks to catch up.
+	// A puller that returns from a pause, or has registered the keys that it is to take, has wakingChecks to catch up.
 	wakingChecks = 10
-	// A check at which only bulk work waits counts for so much. By then it has found out whether a hiccup passed for the limit.
-	tightWeight = 0.25
-	// One at which a puller is slow, but no later than at the last, counts for so much. By then its readers have tried it again.
-	steadyWeight = 0.15
+	// A check counts for mildWeight if only bulk work waits, or if a puller is slow for the first time and no later than at the last check.
+	// By then the former has found out whether a hiccup passed for the limit, and the latter's readers have tried it again.
+	mildWeight = 0.2
 	// A puller is filling while fillingShare of its shards go live between checks. It then has as long again, up to fillingChecks, for its readers' backlog.
 	fillingShare, fillingChecks = 0.005, 30
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
+	// A bound that has not shown for boundStands no longer keeps work from its puller while another is overloaded.
+	boundStands = 20 * time.Second
 )
 
 // costs says what uses up each resource.
 var costs = map[capacity.Kind]layout.Cost{capacity.InboundLink: layout.Receiving, capacity.OutboundLink: layout.Sending, capacity.CPU: layout.AllWork}
 
-// shortage names one puller's resource.
-type shortage struct {
-	puller   string
-	resource capacity.Kind
+// scale weighs the keys by a cost.
+type scale func(layout.Cost) *layout.Profile
+
+// check is all that relief knows of the cluster at one moment.
+type check struct {
+	now    time.Time
+	roster layout.Roster
+	// target is where the hand-overs that are under way lead.
+	target layout.Layout
+	survey survey
+	health heartbeats
+	// measure costs the pullers some work, so only a recut calls it. It returns nil while the load is not known.
+	measure func(current layout.Layout) scale
 }
 
-// strain is what a coordinator has seen of pullers that are short of room.
-type strain struct {
-	checks map[string]float64
+// relief takes keys from the pullers that cannot carry them. It has no clock, goroutine or I/O.
+// All that it holds against a puller has a time, and lapses whatever the other pullers do. See journal/relief-by-rule.md.
+type relief struct {
+	// forget is how long a bound is kept, and how long a puller must be calm for a step of its share.
+	forget  time.Duration
+	pullers map[string]*history
 	// settling is for how many more checks the last move may be the cause or the cure, and givers the pullers that it relieves.
 	settling int
 	givers   []string
-	fills    map[string]fill
-	// delays and rooms are the pullers' last. A slow one often leaves a survey unanswered.
-	delays map[string]time.Duration
-	rooms  map[string]*fairfeedv1.Headroom
+}
+
+// history is what relief remembers of one puller.
+type history struct {
+	checks float64
+	fill   fill
+	// awaited counts the checks at which a hand-over has waited for it, and it has not been filling.
+	awaited int
+	// delay is that of the last check, or 0 unless it was slow then.
+	delay time.Duration
+	// room is its last report, if that was heard lately. A slow puller often leaves a survey unanswered.
+	room  *fairfeedv1.Headroom
+	heard time.Time
 	// limits holds those that work has pressed against. One that is reported at other times may come from a passing queue, and be far too low.
-	limits map[shortage]float64
-	// calmSince is the last strain, or the last restoring of shares.
+	limits map[capacity.Kind]bound
+	// penalty is the most weight of all work that it is given, since it was slow with more or could take none. It may keep what it owns.
+	penalty bound
+	// calmSince is its last strain, or the last step of its share.
 	calmSince time.Time
+}
+
+// bound is an amount that a puller could not pass, and the last time at which that showed.
+type bound struct {
+	amount float64
+	shown  time.Time
+}
+
+// since returns the amount, or 0 if the bound last showed before a time.
+func (b bound) since(earliest time.Time) float64 {
+	if b.shown.Before(earliest) {
+		return 0
+	}
+	return b.amount
 }
 
 // fill follows a puller's taking up of keys, as it starts, inherits or is given them. That work passes, and shows nothing of what it can carry.
@@ -69,11 +107,8 @@ func (f fill) after(r report) fill {
 	return fill{min(max(f.live, r.live), r.shards), max(f.checks-1, 0)}
 }
 
-func newStrain() strain {
-	return strain{
-		checks: map[string]float64{}, limits: map[shortage]float64{}, calmSince: time.Now(),
-		fills: map[string]fill{}, delays: map[string]time.Duration{}, rooms: map[string]*fairfeedv1.Headroom{},
-	}
+func newRelief(forget time.Duration) relief {
+	return relief{forget: forget, pullers: map[string]*history{}}
 }
 
 func roomy(r *fairfeedv1.Headroom_Resource) bool {
@@ -85,168 +120,222 @@ func pressed(r *fairfeedv1.Headroom_Resource) bool {
 	return r.OverCapacity || capacity.KindOf(r) != capacity.CPU && r.Scarce
 }
 
-// delaysOfSlow has the pullers that answer heartbeats, and are clearly later than one that has room.
-func (p *pass) delaysOfSlow(cfg Config) map[string]time.Duration {
-	delays := map[string]time.Duration{}
-	for _, addr := range slices.Concat(p.roster.Serving, p.roster.Draining) {
-		judged := cfg.Health(addr)
-		if !judged.Gone && slices.ContainsFunc(p.roster.Serving, func(other string) bool { return judged.SlowBeside(cfg.Health(other)) }) {
-			delays[addr] = judged.Delay
+func (h *history) overCapacity() bool { return report{room: h.room}.overloaded() }
+
+// awaitReturn gives pullers that have lost their leases some time to catch up once they are back.
+func (r *relief) awaitReturn(pullers []string) { r.settling, r.givers = wakingChecks, pullers }
+
+// decide takes a check, about once a second, and returns the state that should follow. relieved is empty unless that has a new plan.
+func (r *relief) decide(c check, s state) (_ state, relieved []string) {
+	serving, current := c.roster.Serving, c.target
+	var takers []string
+	moving := !current.Equal(s.live)
+	if moving {
+		takers = current.Givers(s.live)
+	}
+	if r.noteTakers(c, takers) {
+		current = layout.Target(s.live, s.live, c.roster)
+	} else if moving || len(c.roster.Expected) > 0 {
+		// A hand-over may be the cure, and so may the return of a puller that is restarting. Only a slow puller is reason for more moves.
+		r.settling, r.givers = strainedChecks, s.live.Givers(current)
+	}
+	strained, overloaded := r.observe(c)
+	s.shares = r.restore(c, s)
+	if len(strained) == 0 {
+		return s, nil
+	}
+	weigh := c.measure(current)
+	if weigh == nil {
+		return s, nil
+	}
+	for _, h := range r.pullers {
+		h.checks = 0
+	}
+	resources, suffice := r.resources(c, current, weigh, c.now.Add(-r.forget))
+	if len(resources) == 0 { // It is short of memory, which no recut weighs.
+		return s, nil
+	}
+	if overloaded && layout.Joint(resources).Fullness(serving) > layout.MaxPeakAfter { // Only work can show that a puller has recovered.
+		resources, suffice = r.resources(c, current, weigh, c.now.Add(-boundStands))
+	}
+	for _, addr := range strained {
+		if r.onlySlow(c, addr) {
+			r.pullers[addr].penalty = bound{resources[0].Shares.Of(addr), c.now}
 		}
 	}
-	return delays
-}
-
-// saturated lists the serving pullers that can take no more keys.
-func (p *pass) saturated(cfg Config) []string {
-	return slices.DeleteFunc(slices.Clone(p.roster.Serving), func(addr string) bool { return !cfg.Health(addr).Saturated })
-}
-
-// shown returns the room that a slow puller has shown. Whatever holds it back, it cannot carry all the work that it has.
-func shown(room *fairfeedv1.Headroom) *fairfeedv1.Headroom {
-	if (report{room: room}).overloaded() {
-		return room
+	if !suffice || len(resources) == 0 {
+		return s, nil
 	}
-	use := max(capacity.CPU.In(room).GetLiveUse(), 0.01)
-	return &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{{Name: string(capacity.CPU), Use: use, LiveUse: use, Limit: use, OverCapacity: true}}}
+	plan := layout.Even(current, serving, resources...)
+	if plan.Equal(current) {
+		return s, nil
+	}
+	// The shares that are kept make that plan look even to the search for an even load.
+	s.seats, s.plan, s.shares = serving, plan, plan.Shares(weigh(layout.AllWork), serving)
+	return s, strained
 }
 
-// observe returns the pullers that have for a while been slow, or left too little of some resource. slow has the delays of the former.
-func (s *strain) observe(pullers []string, survey survey, slow map[string]time.Duration) []string {
-	var overloaded, tight []string
-	for _, addr := range pullers {
-		s.rooms[addr] = cmp.Or(survey[addr].room, s.rooms[addr])
-		if s.fills[addr] = s.fills[addr].after(survey[addr]); s.fills[addr].checks > 0 {
-			s.checks[addr] = 0
+// noteTakers reports whether a hand-over is stuck, since a puller that is to take keys is cut off or has long got no further.
+// That puller gets no more than it has, and the next plan starts from where the keys are.
+func (r *relief) noteTakers(c check, takers []string) (stuck bool) {
+	for addr, h := range r.pullers {
+		if !slices.Contains(takers, addr) || h.fill.checks > 0 {
+			h.awaited = 0
+		} else if h.awaited++; h.awaited > wakingChecks || c.health[addr].Gone {
+			h.penalty, stuck = bound{math.SmallestNonzeroFloat64, c.now}, true
+		}
+	}
+	return stuck
+}
+
+// observe returns the pullers that have for a while been slow or over capacity, with true, or else those that leave bulk work too little of a link.
+func (r *relief) observe(c check) (strained []string, overloaded bool) {
+	maps.DeleteFunc(r.pullers, func(addr string, _ *history) bool { return !slices.Contains(c.roster.Serving, addr) })
+	var tight []string
+	for _, addr := range c.roster.Serving {
+		h := r.pullers[addr]
+		if h == nil {
+			h = &history{limits: map[capacity.Kind]bound{}, calmSince: c.now}
+			r.pullers[addr] = h
+		}
+		if room := c.survey[addr].room; room != nil {
+			h.room, h.heard = room, c.now
+		} else if c.now.Sub(h.heard) > boundStands {
+			h.room = nil
+		}
+		if h.fill = h.fill.after(c.survey[addr]); h.fill.checks > 0 {
+			h.checks = 0
 			continue
 		}
-		delay, isSlow := slow[addr]
-		weight := 1.0
-		if isSlow {
-			if (delay <= s.delays[addr] || s.delays[addr] == 0) && !survey[addr].overloaded() {
-				weight = steadyWeight
-			}
-			s.rooms[addr] = shown(s.rooms[addr])
-		}
-		s.delays[addr] = delay
-		resources := s.rooms[addr].GetResources()
-		for _, r := range resources {
-			switch key := (shortage{addr, capacity.KindOf(r)}); {
-			case pressed(r):
-				s.limits[key] = r.Limit
-			case s.limits[key] > 0 && key.resource == capacity.CPU: // It reports the cores that it sees, and may get far less of them.
-				s.limits[key] = max(s.limits[key], r.Use)
-			case s.limits[key] > 0:
-				s.limits[key] = max(s.limits[key], r.Limit, r.Use)
-			}
+		h.noteLimits(c.now)
+		slow, lastDelay := c.health.slow(addr, c.roster), h.delay
+		if h.delay = 0; slow {
+			h.delay = max(c.health[addr].Delay, health.Margin)
 		}
 		switch {
-		case s.settling > 0 && (!isSlow || slices.Contains(s.givers, addr)):
-			s.checks[addr] = 0
-		case isSlow || report{room: s.rooms[addr]}.overloaded():
-			overloaded, s.checks[addr], s.calmSince = append(overloaded, addr), s.checks[addr]+weight, time.Now()
-		case slices.ContainsFunc(resources, func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) && !roomy(r) }):
-			tight, s.checks[addr], s.calmSince = append(tight, addr), s.checks[addr]+tightWeight, time.Now()
+		case r.settling > 0 && (!slow || slices.Contains(r.givers, addr)):
+			h.checks = 0
+		case h.overCapacity():
+			strained, h.checks, h.calmSince = append(strained, addr), h.checks+1, c.now
+		case slow:
+			strained, h.checks, h.calmSince = append(strained, addr), h.checks+h.slowness(lastDelay, c.now.Add(-r.forget)), c.now
+		case slices.ContainsFunc(h.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) && !roomy(r) }):
+			tight, h.checks, h.calmSince = append(tight, addr), h.checks+mildWeight, c.now
 		default:
-			s.checks[addr] = max(min(s.checks[addr], strainedChecks)-1, 0)
+			h.checks = max(min(h.checks, strainedChecks)-1, 0)
 		}
 	}
-	strained := overloaded
-	if len(overloaded) == 0 {
+	r.settling = max(r.settling-1, 0)
+	if len(strained) == len(c.roster.Serving) {
+		for _, h := range r.pullers {
+			h.checks = 0
+		}
+	}
+	if overloaded = len(strained) > 0; !overloaded {
 		strained = tight
 	}
-	s.settling = max(s.settling-1, 0)
-	if len(overloaded) == len(pullers) {
-		clear(s.checks)
-	}
-	return slices.DeleteFunc(strained, func(addr string) bool { return s.checks[addr] < strainedChecks })
+	return slices.DeleteFunc(strained, func(addr string) bool { return r.pullers[addr].checks < strainedChecks }), overloaded
 }
 
-// usage returns each puller's live use of a resource and its limit, or nil if none has been pressed against. Known says that no limit is a guess.
-func (s *strain) usage(resource capacity.Kind, pullers, saturated []string) (_ map[string]layout.Usage, known bool) {
-	var largest float64
-	for _, addr := range pullers {
-		largest = max(largest, s.limits[shortage{addr, resource}])
+// slowness returns what a check counts for at which the puller is slow. One that will soon have caught up needs only time, unless it is to take more.
+func (h *history) slowness(lastDelay time.Duration, since time.Time) float64 {
+	switch {
+	case h.awaited == 0 && (lastDelay-h.delay)*wakingChecks*2 > h.delay:
+		return 0
+	case lastDelay > 0 && h.delay > lastDelay || h.penalty.since(since) > 0:
+		return 1
 	}
-	if largest == 0 {
-		return nil, false
-	}
-	usage, known := map[string]layout.Usage{}, true
-	for _, addr := range pullers {
-		r := resource.In(s.rooms[addr])
-		u := layout.Usage{Use: r.GetLiveUse(), Limit: s.limits[shortage{addr, resource}]}
+	return mildWeight
+}
+
+func (h *history) noteLimits(now time.Time) {
+	for _, r := range h.room.GetResources() {
+		kind := capacity.KindOf(r)
+		limit := h.limits[kind]
 		switch {
-		case r.GetOverCapacity(): // what passes does not show by how much
-			u.Use = max(u.Use, u.Limit/layout.ReliefShare)
-		case slices.Contains(saturated, addr): // Its live use leaves out the streams that it has let fall behind.
-			u.Limit = u.Use
-		case u.Limit == 0 && r.GetLimit() > 0:
-			u.Limit = max(largest, r.Limit)
-		case u.Limit == 0: // there is room until that is disproved
-			u.Limit, known = max(largest, u.Use/roomyBelow), false
+		case pressed(r):
+			limit = bound{r.Limit, now}
+		case kind == capacity.CPU: // It reports the cores that it sees, and may get far less of them.
+			limit.amount = max(limit.amount, r.Use)
+		default:
+			limit.amount = max(limit.amount, r.Limit, r.Use)
 		}
-		usage[addr] = u
+		h.limits[kind] = limit
 	}
-	return usage, known
 }
 
-// relieve returns the plan under which the pullers are about equally full, or current if some resource is too little for any.
-func (s *strain) relieve(current layout.Layout, pullers, saturated []string, weigh func(layout.Cost) *layout.Profile) layout.Layout {
-	clear(s.checks)
-	var resources []layout.Resource
-	for _, kind := range slices.Sorted(maps.Keys(costs)) {
-		usage, known := s.usage(kind, pullers, saturated)
+// restore raises by a step the share of each puller that has long been calm, and has room.
+func (r *relief) restore(c check, s state) layout.Shares {
+	return s.shares.Restore(s.seats, func(addr string) bool {
+		h := r.pullers[addr]
+		if h == nil || c.now.Sub(h.calmSince) < r.forget {
+			return false
+		}
+		h.calmSince = c.now
+		return c.health[addr].HasRoom() && !slices.ContainsFunc(h.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return !roomy(r) })
+	})
+}
+
+// resources returns what each puller has room for, the processors first, by the bounds that have shown since a time.
+// They suffice unless one is known to be too little.
+func (r *relief) resources(c check, current layout.Layout, weigh scale, since time.Time) (resources []layout.Resource, suffice bool) {
+	suffice = true
+	for _, kind := range []capacity.Kind{capacity.CPU, capacity.InboundLink, capacity.OutboundLink} {
+		usage, known := r.usage(c, kind, since)
 		if usage == nil {
 			continue
 		}
 		resource := current.Measured(weigh(costs[kind]), usage)
-		if known && !resource.Suffices(pullers) {
-			return current
+		owned := current.Owned(resource.Weights)
+		for addr, h := range r.pullers {
+			switch penalty := h.penalty.since(since); {
+			case kind != capacity.CPU || penalty == 0:
+			case r.onlySlow(c, addr): // Nothing shows by how much the last relief fell short.
+				resource.Shares[addr] = min(resource.Shares[addr], owned[addr]/2)
+			default:
+				resource.Shares[addr] = min(resource.Shares[addr], max(penalty, owned[addr]))
+			}
 		}
-		resources = append(resources, resource)
+		resources, suffice = append(resources, resource), suffice && (!known || resource.Fullness(c.roster.Serving) < 1)
 	}
-	return layout.Even(current, pullers, resources...)
+	return resources, suffice
 }
 
-// relieve evens out how full the pullers are while one is strained, and reports whether that moves
-// anything. It does not wait for an overloaded puller to be fresh, which may take this very relief.
-func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
-	serving, survey := p.roster.Serving, p.survey()
-	current := layout.Target(p.state.live, p.state.plan, p.roster)
-	// A hand-over may be the cure, and so may the return of a puller that is restarting. Only a slow puller is reason for more moves.
-	if !current.Equal(p.state.live) || len(p.roster.Expected) > 0 {
-		c.strain.settling, c.strain.givers = strainedChecks, p.state.live.Givers(current)
-	}
-	strained := c.strain.observe(serving, survey, p.delaysOfSlow(c.cfg))
-	if len(strained) == 0 {
-		c.restoreShares(p)
-		return false
-	}
-	samples, measured := c.completeLoad(ctx, p)
-	census := c.census.get(ctx)
-	if !measured || census == nil {
-		return false
-	}
-	weigh := func(cost layout.Cost) *layout.Profile { return census.WithCost(samples, current, cost) }
-	plan := c.strain.relieve(current, serving, p.saturated(c.cfg), weigh)
-	if plan.Equal(current) {
-		return false
-	}
-	// The shares that are kept make that plan look even to the search for an even load.
-	p.next.seats, p.next.plan, p.next.shares = serving, plan, plan.Shares(weigh(layout.AllWork), serving)
-	c.guessed = false
-	c.cfg.Logger.Warn("moving slices away from pullers that are short of capacity", "pullers", strained, "shares", p.next.shares)
-	return true
+// onlySlow reports whether a puller is slow, and names no shortage.
+func (r *relief) onlySlow(c check, addr string) bool {
+	return c.health.slow(addr, c.roster) && !r.pullers[addr].overCapacity()
 }
 
-// restoreShares raises by a step, after a long calm, the share of each puller that has room.
-func (c *coordinator) restoreShares(p *pass) {
-	if !due(&c.strain.calmSince, c.cfg.timing.forget) {
-		return
+// usage returns each puller's live use of a resource and its limit, or nil if nothing bounds that resource. Known says that no limit is a guess.
+// The processors stand for whatever holds back a puller that is only slow.
+func (r *relief) usage(c check, kind capacity.Kind, since time.Time) (_ map[string]layout.Usage, known bool) {
+	var largest, busiest float64
+	var penalized bool
+	for addr, h := range r.pullers {
+		largest, busiest = max(largest, h.limits[kind].since(since)), max(busiest, kind.In(h.room).GetLiveUse())
+		penalized = penalized || kind == capacity.CPU && (h.penalty.since(since) > 0 || r.onlySlow(c, addr))
 	}
-	maps.DeleteFunc(c.strain.limits, func(key shortage, _ float64) bool { return key.resource == capacity.CPU })
-	p.next.shares = p.next.shares.Restore(p.next.seats, func(addr string) bool {
-		r, answered := p.survey()[addr]
-		return answered && !slices.ContainsFunc(r.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return !roomy(r) })
-	})
+	if largest == 0 && !penalized {
+		return nil, false
+	}
+	usage, known := map[string]layout.Usage{}, true
+	for addr, h := range r.pullers {
+		reported := kind.In(h.room)
+		u := layout.Usage{Use: reported.GetLiveUse(), Limit: h.limits[kind].since(since)}
+		switch {
+		case reported.GetOverCapacity(): // what passes does not show by how much
+			u.Use = max(u.Use, u.Limit/layout.ReliefShare)
+		case kind == capacity.CPU && r.onlySlow(c, addr):
+			u.Limit = max(u.Use, 0.01)
+			u.Use = u.Limit / layout.ReliefShare
+		case c.health[addr].Saturated || c.health[addr].Gone: // Its live use leaves out the streams that it has let fall behind, or is old.
+			u.Limit = u.Use
+		case u.Limit == 0 && reported.GetLimit() > 0:
+			u.Limit = max(largest, reported.Limit)
+		case u.Limit == 0: // there is room until that is disproved
+			u.Limit, known = max(largest, busiest/roomyBelow, 0.01), false
+		}
+		usage[addr] = u
+	}
+	return usage, known
 }

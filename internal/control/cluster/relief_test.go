@@ -5,6 +5,8 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/health"
+	"github.com/fairfeed/fairfeed/internal/control/cluster/layout"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
 )
 
@@ -99,11 +101,48 @@ func TestAnOverloadedHeirIsRelievedBeforeTheSeatIsForgotten(t *testing.T) {
 // Behind a full link, a puller often leaves a survey unanswered.
 func TestAnOverloadedPullerThatIsSilentHasNoRoom(t *testing.T) {
 	full := report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{{Name: string(capacity.InboundLink), OverCapacity: true}}}}
-	s, both := newStrain(), []string{"a", "b"}
-	s.observe(both, survey{"a": full, "b": full}, nil)
+	r, both := newRelief(time.Hour), layout.Roster{Serving: []string{"a", "b"}}
+	r.observe(check{roster: both, survey: survey{"a": full, "b": full}})
 	for range 2 * strainedChecks {
-		if strained := s.observe(both, survey{"a": full}, nil); len(strained) > 0 {
+		if strained, _ := r.observe(check{roster: both, survey: survey{"a": full}}); len(strained) > 0 {
 			t.Fatalf("%v would be relieved", strained)
 		}
+	}
+}
+
+func TestARecoveredPullerTakesWorkFromOneThatIsOverloaded(t *testing.T) {
+	b := newBench("a", "b")
+	play := func(cores map[string]float64, seconds int) {
+		beats := heartbeats{}
+		for range seconds {
+			reports := survey{}
+			for addr, has := range cores {
+				need := 0.2 * b.load(addr)
+				cpu := &fairfeedv1.Headroom_Resource{Name: string(capacity.CPU), Use: min(need, has), LiveUse: min(need, has), Limit: 1}
+				reports[addr], beats[addr] = report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{cpu}}}, health.Health{Delay: beats[addr].Delay + time.Second}
+				if need <= has {
+					beats[addr] = health.Health{}
+				}
+			}
+			b.check(reports, beats)
+		}
+	}
+	if play(map[string]float64{"a": 0.04, "b": 1}, 20); b.load("a") > 0.2 {
+		t.Fatalf("the puller that limps has %.2f times the mean", b.load("a"))
+	}
+	if play(map[string]float64{"a": 1, "b": 0.15}, 60); 0.2*b.load("b") > 0.15 {
+		t.Errorf("beside an idle puller, the overloaded one has %.2f times the mean", b.load("b"))
+	}
+}
+
+func TestAShareComesBackWhileAnotherPullerIsStrained(t *testing.T) {
+	b := newBench("a", "b", "c")
+	b.state.shares = layout.Shares{"a": 0.5}
+	full := report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{{Name: string(capacity.Memory), OverCapacity: true}}}}
+	for range defaultTiming.forget/time.Second + 1 {
+		b.check(survey{"a": {room: new(fairfeedv1.Headroom)}, "b": full}, heartbeats{})
+	}
+	if b.state.shares.Of("a") <= 0.5 {
+		t.Errorf("the shares are %v", b.state.shares)
 	}
 }

@@ -22,7 +22,7 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 	}
 	if len(p.excused) > 0 {
 		c.drift = layout.Drift{}
-		c.strain.settling, c.strain.givers = wakingChecks, p.excused
+		c.relief.awaitReturn(p.excused)
 		return
 	}
 	if len(p.next.seats) == 0 {
@@ -86,6 +86,28 @@ func (c *coordinator) reseat(ctx context.Context, p *pass) {
 	p.next.plan = layout.Rebalance(current, weights, p.next.seats, p.next.shares)
 }
 
+// relieve evens out how full the pullers are while one is strained, and reports whether that moves
+// anything. It does not wait for an overloaded puller to be fresh, which may take this very relief.
+func (c *coordinator) relieve(ctx context.Context, p *pass) bool {
+	measure := func(current layout.Layout) scale {
+		samples, measured := c.completeLoad(ctx, p)
+		census := c.census.get(ctx)
+		if !measured || census == nil {
+			return nil
+		}
+		return func(cost layout.Cost) *layout.Profile { return census.WithCost(samples, current, cost) }
+	}
+	var strained []string
+	target := layout.Target(p.state.live, p.state.plan, p.roster)
+	p.next, strained = c.relief.decide(check{now: time.Now(), roster: p.roster, target: target, survey: p.survey(), health: p.health, measure: measure}, p.next)
+	if len(strained) == 0 {
+		return false
+	}
+	c.guessed = false
+	c.cfg.Logger.Warn("moving slices away from pullers that are short of capacity", "pullers", strained, "shares", p.next.shares)
+	return true
+}
+
 // growWithStore adds the slices that a small store had too few shards for.
 func (c *coordinator) growWithStore(ctx context.Context, p *pass) {
 	if len(p.next.plan) >= layout.WantedSlices(len(p.next.seats)) {
@@ -103,7 +125,7 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 	}
 	samples, ok := c.completeLoad(ctx, p)
 	// The rates of a slow or saturated puller say little of its load.
-	if !ok || len(p.delaysOfSlow(c.cfg)) > 0 || 2*len(p.saturated(c.cfg)) > len(p.roster.Serving) {
+	if !ok || !p.health.steady(p.roster) {
 		c.drift = layout.Drift{}
 		return
 	}
@@ -116,12 +138,12 @@ func (c *coordinator) followLoad(ctx context.Context, p *pass) {
 	}
 }
 
-// completeLoad measures the work, unless an owner is silent or still filling. One that is short of
-// capacity may never finish, and is measured as it is. So is one that has far more than its part already.
+// completeLoad measures the work, unless an owner is still filling. One that is short of capacity or cut off
+// may never finish, and is measured as it is. So is one that has far more than its part already.
 func (c *coordinator) completeLoad(ctx context.Context, p *pass) ([]layout.Sample, bool) {
-	slow := p.delaysOfSlow(c.cfg)
 	filling := func(addr string) bool {
-		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded() && !p.survey().busy(addr) && slow[addr] == 0
+		return !p.survey().following(addr, p.view.Layout.GetVersion()) && !p.survey()[addr].overloaded() && !p.survey().busy(addr) &&
+			!p.health.slow(addr, p.roster) && !p.health[addr].Gone
 	}
 	if time.Since(c.revisionSeen) < c.cfg.timing.settle || slices.ContainsFunc(p.state.live.Pullers(), filling) {
 		return nil, false

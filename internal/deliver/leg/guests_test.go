@@ -2,6 +2,7 @@ package leg
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -62,22 +63,58 @@ func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
 	}
 }
 
+func noFullLink(string) bool { return false }
+
+// openAt enrols a leg whose reader is at host.
+func (s *Service) openAt(host string) (leave func()) {
+	_, leave = s.enrol("s", &leg{host: host})
+	return leave
+}
+
 func TestAPullerIsOutrunOnlyIfAThirdOfItsReadersSaySo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newService(emptyCatalog{})
-		s.legCount.Store(2)
+		leaveFirst, leaveSecond := s.openAt("x"), s.openAt("x")
 		for session, want := range []bool{true, false, true, true, false} {
-			s.noteVerdict(&pullerv1.Leg{Reader: &pullerv1.Reader{Session: uint64(session)}, Away: true, Outrun: session == 0 || session == 2})
-			if _, most := s.Outrun(); most != want {
+			s.noteVerdict("x", &pullerv1.Leg{Reader: &pullerv1.Reader{Session: uint64(session)}, Away: true, Outrun: session == 0 || session == 2})
+			if _, most := s.Outrun(noFullLink); most != want {
 				t.Errorf("after %d verdicts it is outrun: %t", session+1, most)
 			}
 		}
-		s.legCount.Store(0)
+		leaveFirst()
+		leaveSecond()
 		time.Sleep(2 * verdictLife)
-		if _, most := s.Outrun(); most {
+		if _, most := s.Outrun(noFullLink); most {
 			t.Error("old verdicts count")
 		}
 	})
+}
+
+func TestWhatMayBeAHostsOwnFaultMakesNoPullerSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		content, against []string
+		fullLink         string
+		want             bool
+	}{
+		"one host of two says so":            {content: []string{"y"}, against: []string{"x", "x", "x"}},
+		"two hosts say so":                   {content: []string{"z"}, against: []string{"x", "y"}, want: true},
+		"the only host says so":              {against: []string{"x"}, want: true},
+		"but the other pullers wait for it":  {against: []string{"x"}, fullLink: "x"},
+		"they wait for one of two that says": {content: []string{"z"}, against: []string{"x", "y"}, fullLink: "x"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newService(emptyCatalog{})
+			for _, host := range slices.Concat(c.content, c.against) {
+				s.openAt(host)
+			}
+			for session, host := range c.against {
+				s.noteVerdict(host, &pullerv1.Leg{Reader: &pullerv1.Reader{Session: uint64(session)}, Outrun: true})
+			}
+			if _, most := s.Outrun(func(host string) bool { return host == c.fullLink }); most != c.want {
+				t.Errorf("%s, and it is outrun: %t", name, most)
+			}
+		})
+	}
 }
 
 // resolvedFeed has every key resolved up to the present.

@@ -32,6 +32,8 @@ type leg struct {
 	request *pullerv1.ReadRequest
 	ranges  keys.Set
 	watch   watch
+	// host is its reader's.
+	host string
 	// sendBack ends the leg, for a reason that its reader is told.
 	sendBack context.CancelCauseFunc
 	// scanPace is shared with the subscription's other legs here.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -103,10 +104,23 @@ func (l *leg) proxy(ctx context.Context, origin string) error {
 	l.heartbeat.Stop()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	_, leave := l.service.enrol(l.sub.Load().Name, proxied{l})
+	defer leave()
 	return originFailed(origin, l.service.config.Zone.Read(ctx, origin, l.request, func(message *pullerv1.ReadResponse) error {
 		l.guard.Sending(message, l.wire.bytes(len(message.Changes)))
 		l.sent.Store(new(l.progress().After(message)))
 		defer time.AfterFunc(readerPatience, cancel).Stop()
+		l.status.beginSend()
+		defer l.status.endSend(l.progress().TS)
 		return l.out.send(message)
 	}))
+}
+
+// proxied is a leg that the puller passes on. Its origin reports it, until the proxy has ended the leg there.
+type proxied struct{ *leg }
+
+func (p proxied) addReport(to *peerv1.SubscriptionReport) {
+	if p.status.blockedFor() >= readerPatience {
+		p.leg.addReport(to)
+	}
 }

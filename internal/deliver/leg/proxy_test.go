@@ -80,6 +80,24 @@ func TestAProxyStopsReadingForAStalledReader(t *testing.T) {
 	})
 }
 
+func TestAProxyReportsAStalledReaderOnceItsOriginNoLongerDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, leg := newProxy()
+		leg.Reader.Session = 1
+		sub, _ := oneSubscription{}.Identify(t.Context(), leg.Reader)
+		_ = s.Serve(t.Context(), &pullerv1.ReadRequest{Leg: leg}, func(*pullerv1.ReadResponse) error { // It ends as cancelled.
+			if legs := s.Report(sub.Name).Legs; len(legs) > 0 {
+				t.Errorf("beside its origin it reports %v", legs)
+			}
+			time.Sleep(time.Minute)
+			if legs := s.Report(sub.Name).Legs; len(legs) != 1 || legs[0].SecondsBlocked != 60 || legs[0].WaitingFor != "its consumer" {
+				t.Errorf("after a minute it reports %v", legs)
+			}
+			return nil
+		})
+	})
+}
+
 func TestWhatAnOriginRefusesAProxyEndsNoStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, zone, leg := newProxy()

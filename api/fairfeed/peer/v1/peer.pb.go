@@ -123,7 +123,9 @@ type HeartbeatResponse struct {
 	// It has lately had no room for all of its established streams.
 	Saturated bool `protobuf:"varint,4,opt,name=saturated,proto3" json:"saturated,omitempty"`
 	// It has read a page of a snapshot lately.
-	Scanning      bool `protobuf:"varint,10,opt,name=scanning,proto3" json:"scanning,omitempty"`
+	Scanning bool `protobuf:"varint,10,opt,name=scanning,proto3" json:"scanning,omitempty"`
+	// Its readers or its peers find other pullers quicker to reach.
+	Outrun        bool `protobuf:"varint,11,opt,name=outrun,proto3" json:"outrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *HeartbeatResponse) GetSaturated() bool {
 func (x *HeartbeatResponse) GetScanning() bool {
 	if x != nil {
 		return x.Scanning
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetOutrun() bool {
+	if x != nil {
+		return x.Outrun
 	}
 	return false
 }
@@ -1162,14 +1171,15 @@ var File_fairfeed_peer_v1_peer_proto protoreflect.FileDescriptor
 const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x1bfairfeed/peer/v1/peer.proto\x12\x10fairfeed.peer.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x12\n" +
-	"\x10HeartbeatRequest\"\x9c\x01\n" +
+	"\x10HeartbeatRequest\"\xb4\x01\n" +
 	"\x11HeartbeatResponse\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1c\n" +
 	"\tcongested\x18\x03 \x03(\tR\tcongested\x12\x1c\n" +
 	"\tsaturated\x18\x04 \x01(\bR\tsaturated\x12\x1a\n" +
 	"\bscanning\x18\n" +
-	" \x01(\bR\bscanning\"8\n" +
+	" \x01(\bR\bscanning\x12\x16\n" +
+	"\x06outrun\x18\v \x01(\bR\x06outrun\"8\n" +
 	"\x0eGiveWayRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\x11\n" +

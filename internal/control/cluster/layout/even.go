@@ -1,8 +1,13 @@
 package layout
 
-// A recut must bring the peak down to maxPeakAfter of what it was, or raise the room that it leaves by minRoomGain.
+import (
+	"maps"
+	"slices"
+)
+
+// A recut must bring the peak down to MaxPeakAfter of what it was, or raise the room that it leaves by minRoomGain.
 // No recut helps a hot spot that cannot be split, so none is made.
-const maxPeakAfter, minRoomGain = 0.9, 0.4
+const MaxPeakAfter, minRoomGain = 0.9, 0.4
 
 // Resource is something that the owners of slices use up: by how much for each key, and how much each has.
 type Resource struct {
@@ -35,26 +40,58 @@ func (l Layout) Measured(weights *Profile, usage map[string]Usage) Resource {
 	return Resource{weights, shares}
 }
 
-// Suffices reports whether a measured resource could carry all of the work.
-func (r Resource) Suffices(pullers []string) bool { return r.Shares.sum(pullers) > r.Weights.Total() }
+// Fullness returns how much of a measured resource all of the work takes.
+func (r Resource) Fullness(pullers []string) float64 {
+	return r.Weights.Total() / r.Shares.sum(pullers)
+}
+
+// Joint returns the first of some measured resources, with each puller's share cut to what the others let it use.
+func Joint(resources []Resource) Resource {
+	joint := Resource{resources[0].Weights, maps.Clone(resources[0].Shares)}
+	for _, r := range resources[1:] {
+		for puller, share := range joint.Shares {
+			joint.Shares[puller] = min(share, r.Shares.Of(puller)/r.Weights.Total()*joint.Weights.Total())
+		}
+	}
+	return joint
+}
 
 // Even returns the rebalanced plan whose fullest resource is the least full, or plan itself if that would gain little.
+// A puller that no recut helps, such as one with a single hot key, keeps no other from being relieved.
 func Even(plan Layout, pullers []string, resources ...Resource) Layout {
-	peak := func(l Layout) (highest float64) {
-		for _, r := range resources {
-			_, fullness := l.Peak(r.Weights, r.Shares)
-			highest = max(highest, fullness)
-		}
-		return highest
-	}
-	candidates, enough := []Layout{plan}, maxPeakAfter*peak(plan)
+	before := plan.fullness(resources)
+	peak := func(l Layout) float64 { return slices.Max(slices.Collect(maps.Values(l.fullness(resources)))) }
+	enough := MaxPeakAfter * peak(plan)
 	if room := 1 - peak(plan); room > 0 { // on a link that is nine tenths full, a twentieth is half of what a newcomer gets
 		enough = max(enough, peak(plan)-minRoomGain*room)
 	}
-	for _, r := range resources {
-		if next := Rebalance(plan, r.Weights, pullers, r.Shares); peak(next) <= enough {
+	guides := resources
+	if len(resources) > 1 { // One puller may be short of this, and another of that.
+		guides = append(slices.Clone(resources), Joint(resources))
+	}
+	var candidates []Layout
+	for _, r := range guides {
+		next := Rebalance(plan, r.Weights, pullers, r.Shares)
+		after := next.fullness(resources)
+		cured := slices.ContainsFunc(pullers, func(p string) bool { return before[p] > 1 && after[p] <= MaxPeakAfter })
+		harmed := slices.ContainsFunc(pullers, func(p string) bool { return after[p] > max(before[p], MaxPeakAfter) })
+		if peak(next) <= enough || cured && !harmed {
 			candidates = append(candidates, next)
 		}
 	}
+	if len(candidates) == 0 {
+		return plan
+	}
 	return least(candidates, peak)
+}
+
+// fullness returns how much each owner has of its fullest resource, as a part of its share.
+func (l Layout) fullness(resources []Resource) map[string]float64 {
+	fullest := map[string]float64{l[0].Pullers[0]: 0}
+	for _, r := range resources {
+		for puller, owned := range l.Owned(r.Weights) {
+			fullest[puller] = max(fullest[puller], owned/r.Shares.Of(puller))
+		}
+	}
+	return fullest
 }

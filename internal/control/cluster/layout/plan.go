@@ -117,7 +117,7 @@ func (d *draft) levelOwners() {
 		owned := d.Owned(d.weights)
 		fullness := func(p string) float64 { return owned[p] / due(p) }
 		donor := least(donors, func(p string) float64 { return -fullness(p) })
-		taker := least(d.pullers, fullness)
+		taker := least(d.pullers, func(p string) float64 { return owned[p] - due(p) }) // The emptiest may have room for no gift.
 		if fullness(donor) <= 1 || fullness(taker) >= 1 || fullness(donor) <= highShare && fullness(taker) >= lowShare {
 			return
 		}

@@ -52,7 +52,7 @@ func (l Layout) Shares(weights *Profile, pullers []string) Shares {
 	shares := Shares{}
 	for _, puller := range pullers {
 		if owned[puller] < most {
-			shares[puller] = owned[puller] / most
+			shares[puller] = max(owned[puller]/most, minShare)
 		}
 	}
 	return shares
