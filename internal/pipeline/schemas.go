@@ -35,6 +35,8 @@ type schemaReader struct {
 	// pausedTS is where the next leg begins.
 	pausedTS uint64
 	byTable  bool
+	// demand is how far rows need to be told that no schema change precedes them.
+	demand *wait.Demand
 
 	mu    sync.Mutex
 	fresh schemaNews
@@ -75,7 +77,7 @@ type awaitedImport struct {
 
 func newSchemaReader(rows merge.Config) *schemaReader {
 	return &schemaReader{
-		news: wait.NewSignal(), told: make(told), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep),
+		news: wait.NewSignal(), demand: wait.NewDemand(), told: make(told), unresolved: make(map[uint64]map[string]*pullerv1.SchemaStep),
 		startTS: rows.Plan.ResumeTs, pausedTS: rows.Plan.ResumeTs - 1, holdings: definitions.open(), backlog: backlog{memory: rows.Memory, emptied: wait.NewSignal()},
 	}
 }
@@ -105,7 +107,7 @@ type unchangedTaker struct {
 }
 
 func (t unchangedTaker) Read(ctx context.Context, puller string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error {
-	return t.Cluster.Read(ctx, puller, request, func(message *pullerv1.ReadResponse) error {
+	return t.Cluster.Read(t.reader.demand.Attach(ctx), puller, request, func(message *pullerv1.ReadResponse) error {
 		if message.Unchanged == nil {
 			return deliver(message)
 		}

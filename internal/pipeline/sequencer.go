@@ -21,6 +21,9 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
+// askAhead is how far past its newest row a stream asks to be told that its tables are unchanged. So a busy one seldom asks, and an idle one never.
+const askAhead = 200 * time.Millisecond
+
 var errTakenBack = errors.New("they must wait for a schema change that they had passed")
 
 // sequencer finds each schema change its place among a merge's changes, for tables and for their raw keys alike.
@@ -179,12 +182,16 @@ func (s *sequencer) reach() uint64 {
 // sift holds the changes of tables above passTo, and returns the others.
 func (s *sequencer) sift(encoded []byte) (ready []byte) {
 	waits := func(c *change.Change) bool { return c.CommitTS > s.passTo && schema.IsTableKey(c.Key) }
+	var newest uint64
 	ready = change.Filter(encoded, func(c *change.Change) bool {
-		if c.CommitTS <= s.passTo {
+		if newest = max(newest, c.CommitTS); c.CommitTS <= s.passTo {
 			s.passedTS = max(s.passedTS, c.CommitTS)
 		}
 		return !waits(c)
 	})
+	if newest > s.resolved && tso.Add(newest, askAhead/2) > s.schemas.demand.To() {
+		s.schemas.demand.Raise(tso.Add(newest, askAhead))
+	}
 	if len(ready) == len(encoded) || s.overflow != nil {
 		return ready
 	}

@@ -18,7 +18,7 @@ import (
 // Each stream is told how far none of them concerns it. Only rows go by that, and no position or watermark does.
 
 const (
-	// A round reads the store once for all streams, and sends each a message. So many streams make rounds rarer.
+	// A round reads the store once for all streams, and sends a message to each whose rows need one. So many of those make rounds rarer.
 	roundInterval, intervalPerStream = 20 * time.Millisecond, 200 * time.Microsecond
 	// maxAhead is above the lag of a sound feed. Past it a leg falls silent, and its heartbeats say what holds the feed.
 	maxAhead = 2 * time.Second
@@ -35,9 +35,10 @@ type Store struct {
 
 // lookahead hands each round to the streams.
 type lookahead struct {
-	streams atomic.Int64
-	wanted  wait.Signal
-	latest  atomic.Pointer[round]
+	// streams counts all that are open, and busy those that want the next round.
+	streams, busy atomic.Int64
+	wanted        wait.Signal
+	latest        atomic.Pointer[round]
 }
 
 // round says that its writes are all that there are above resolved, and up to completeTo.
@@ -53,11 +54,25 @@ func newLookahead() *lookahead {
 	return l
 }
 
+// after returns the latest round once that is not seen, or nil if ctx ends first.
+func (l *lookahead) after(ctx context.Context, seen *round) *round {
+	if seen != nil {
+		l.busy.Add(1)
+		defer l.busy.Add(-1)
+		select {
+		case <-seen.replaced:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return l.latest.Load()
+}
+
 func (s *Service) readAhead(ctx context.Context) {
 	v := &versions{get: s.config.Store.Get}
 	for failures := 0; s.ahead.streams.Load() > 0 || s.ahead.wanted.Wait(ctx); {
 		began := time.Now()
-		rest := max(roundInterval, time.Duration(s.ahead.streams.Load())*intervalPerStream)
+		rest := max(roundInterval, time.Duration(s.ahead.busy.Load())*intervalPerStream)
 		if err := s.playRound(ctx, v); err == nil {
 			failures = 0
 		} else if failures++; failures > 1 { // The first has most often only shown that a route is stale.
@@ -106,7 +121,7 @@ func (r *round) unchangedTo(a audience, from uint64, altered map[int64]uint64) u
 	return r.completeTo
 }
 
-// sendUnchanged tells a stream of each round, until ctx ends or send fails.
+// sendUnchanged tells a stream of each round as far as the demand of ctx goes, until ctx ends or send fails.
 func (s *Service) sendUnchanged(ctx context.Context, a audience, byTable bool, send func(*pullerv1.ReadResponse) error) {
 	s.ahead.streams.Add(1)
 	defer s.ahead.streams.Add(-1)
@@ -117,11 +132,8 @@ func (s *Service) sendUnchanged(ctx context.Context, a audience, byTable bool, s
 	if byTable {
 		altered = make(map[int64]uint64)
 	}
-	for r := s.ahead.latest.Load(); ; {
-		select {
-		case <-r.replaced:
-			r = s.ahead.latest.Load()
-		case <-ctx.Done():
+	for demand, r := wait.DemandOf(ctx), (*round)(nil); demand.Above(ctx, max(sent, checkedAt)); {
+		if r = s.ahead.after(ctx, r); r == nil {
 			return
 		}
 		if checkedAt != r.resolved { // The end of IMPORT INTO is a schema change, and has no diff.

@@ -8,10 +8,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tikv/client-go/v2/util/codec"
 
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -238,4 +242,37 @@ func TestNoStreamIsToldUnchangedOverAWriteThatConcernsIt(t *testing.T) {
 	if pastOthers < 1000 {
 		t.Errorf("streams went past the unresolved DDLs of other tables only %d times", pastOthers)
 	}
+}
+
+func TestOnlyStreamsWithRowsWaitingAreToldOfRoundsAndSlowThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, demands := &Service{ahead: newLookahead()}, []*wait.Demand{wait.NewDemand(), wait.NewDemand()}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var told [2]atomic.Uint64
+		for i, demand := range demands {
+			go s.sendUnchanged(demand.Attach(ctx), audience{}, false, func(message *pullerv1.ReadResponse) error {
+				told[i].Store(message.Unchanged.ToTs)
+				return nil
+			})
+		}
+		want := func(first, second uint64, busy int64) {
+			t.Helper()
+			if synctest.Wait(); told[0].Load() != first || told[1].Load() != second || s.ahead.busy.Load() != busy {
+				t.Errorf("they have been told of %d and %d, and %d count as busy", told[0].Load(), told[1].Load(), s.ahead.busy.Load())
+			}
+		}
+		play := func(to uint64) {
+			close(s.ahead.latest.Swap(&round{completeTo: to, replaced: make(chan struct{})}).replaced)
+		}
+		play(10)
+		want(0, 0, 0)
+		demands[0].Raise(25)
+		want(10, 0, 1)
+		play(30)
+		want(30, 0, 0)
+		play(40)
+		demands[1].Raise(35)
+		want(30, 40, 0)
+	})
 }

@@ -877,7 +877,7 @@ type Selection struct {
 	// The leg carries their definitions as of from_ts, and then what each later commit does to them.
 	// Each is a change of its own key, whose value is a SchemaStep.
 	Schemas bool `protobuf:"varint,3,opt,name=schemas,proto3" json:"schemas,omitempty"`
-	// Its reader wants to be sent Unchanged too.
+	// Its reader may ask to be sent Unchanged too.
 	Unchanged bool `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// Those may have altered tables.
 	ByTable       bool `protobuf:"varint,5,opt,name=by_table,json=byTable,proto3" json:"by_table,omitempty"`
@@ -1277,6 +1277,8 @@ type ReadRequest struct {
 	MinPageTs uint64 `protobuf:"varint,10,opt,name=min_page_ts,json=minPageTs,proto3" json:"min_page_ts,omitempty"`
 	// An earlier leg has brought this stream changes or rows. A consumer's new stream has had none.
 	Remembers bool `protobuf:"varint,12,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	// In a later request of a leg of schemas: rows wait, so the reader wants to be sent Unchanged up to here.
+	WantsUnchangedToTs uint64 `protobuf:"fixed64,13,opt,name=wants_unchanged_to_ts,json=wantsUnchangedToTs,proto3" json:"wants_unchanged_to_ts,omitempty"`
 	// The reader is a puller, which applies the plan's columns and where. Where there are tokens, only a peer is believed.
 	FromPuller bool `protobuf:"varint,60,opt,name=from_puller,json=fromPuller,proto3" json:"from_puller,omitempty"`
 	// The id of a dictionary that the reader is reading.
@@ -1348,6 +1350,13 @@ func (x *ReadRequest) GetRemembers() bool {
 		return x.Remembers
 	}
 	return false
+}
+
+func (x *ReadRequest) GetWantsUnchangedToTs() uint64 {
+	if x != nil {
+		return x.WantsUnchangedToTs
+	}
+	return 0
 }
 
 func (x *ReadRequest) GetFromPuller() bool {
@@ -1795,14 +1804,15 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x10\v\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\x9e\x02\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xd1\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x123\n" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
 	"\arolling\x18\t \x01(\bR\arolling\x12\x1e\n" +
 	"\vmin_page_ts\x18\n" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
-	"\tremembers\x18\f \x01(\bR\tremembers\x12\x1f\n" +
+	"\tremembers\x18\f \x01(\bR\tremembers\x121\n" +
+	"\x15wants_unchanged_to_ts\x18\r \x01(\x06R\x12wantsUnchangedToTs\x12\x1f\n" +
 	"\vfrom_puller\x18< \x01(\bR\n" +
 	"fromPuller\x12\x1e\n" +
 	"\n" +
