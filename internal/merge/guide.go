@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +41,8 @@ type Course struct {
 	Exact keys.Set
 	// Checkpoint asks for one at once, even if it says nothing new.
 	Checkpoint bool
+	// KeyOrderGains, unless 0, is about how far a read of history in key order would bring the stream before it had to restart.
+	KeyOrderGains time.Duration
 }
 
 // steer takes the guide's course, for as long as that lets the position move.
@@ -64,6 +67,7 @@ func (m *merger) steer(ctx context.Context) error {
 func (m *merger) take(ctx context.Context, course Course) {
 	reselected := course.Selection != m.Selection
 	m.limit, m.limitedBy, m.Selection = course.Limit, course.WaitingFor, course.Selection
+	m.keyOrderGainsMS.Store(uint64(course.KeyOrderGains.Milliseconds()))
 	if course.Ranges != nil {
 		m.ranges = course.Ranges
 		if !m.awaitsTables() {

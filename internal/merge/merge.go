@@ -84,9 +84,11 @@ type merger struct {
 	layouts *layoutWatcher
 	pieces  []*piece
 	minimum minimum
-	// record has the pullers that pieces have left, and furthest the latest resolved timestamp of any piece.
+	// record has the pullers that pieces have left, and furthest the latest resolved timestamp of any piece that keeps up.
 	record   health.Record
 	furthest atomic.Pointer[milestone]
+	// keyOrderGainsMS is the last course's.
+	keyOrderGainsMS atomic.Uint64
 
 	at position.Position
 	// limit is how far at may go, and limitedBy says why.

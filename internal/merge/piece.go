@@ -225,6 +225,7 @@ func (p *piece) request() *pullerv1.ReadRequest {
 	return &pullerv1.ReadRequest{
 		Leg: p.leg(p.puller, p.place()), Unscanned: p.ranges.Outline(p.progress.owed()).Proto(),
 		Rolling: p.merger.Plan.Rolling && len(p.merger.exact) == 0, MinPageTs: p.progress.highTS, Remembers: p.progress.begun,
+		KeyOrderGainsMs: p.merger.keyOrderGainsMS.Load(),
 	}
 }
 

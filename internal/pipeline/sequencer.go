@@ -42,6 +42,8 @@ type sequencer struct {
 	gate   gate
 	// overflow says why they were dropped.
 	overflow error
+	// overflowed says that this has happened for want of room. History in key order would then be read again for each schema change.
+	overflowed bool
 	// part is where this part of the subscription may have keys.
 	part keys.Set
 	// filter drops the changes that are not the stream's as of schemaTS. begin takes what the stream starts with.
@@ -157,6 +159,9 @@ func (s *sequencer) follow(course merge.Course) (_ merge.Course, err error) {
 		err = s.release()
 	}
 	s.gate.set(s.overflow != nil || s.held.Spilled() || s.held.InMemory() > max(min(s.memory.Free(), pauseBytes), 0), s.limit, s.overflow == nil && s.held.HasRoom())
+	if s.overflowed && len(s.pending) > 0 {
+		course.KeyOrderGains = max(tso.Sub(s.resolved, s.schemaTS)/time.Duration(len(s.pending)+1), time.Millisecond)
+	}
 	if course.Limit, course.WaitingFor = s.limit, s.waitingFor; s.overflow != nil {
 		course.WaitingFor += "; later changes will be read again, since they cannot be held: " + s.overflow.Error()
 	}
@@ -199,6 +204,7 @@ func (s *sequencer) sift(encoded []byte) (ready []byte) {
 		encoded = change.Filter(encoded, waits)
 	}
 	if s.overflow = s.held.Add(encoded); s.overflow != nil {
+		s.overflowed = true
 		s.held.DropAll()
 	}
 	return ready

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -14,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -93,6 +95,29 @@ func TestAStreamSaysWhyItCannotHoldChanges(t *testing.T) {
 	s.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: 1}))
 	if course, _ := s.follow(merge.Course{}); !strings.Contains(course.WaitingFor, "there is no disk") {
 		t.Errorf("it waits for %q", course.WaitingFor)
+	}
+}
+
+func TestAStreamThatCouldNotHoldChangesSaysHowLittleKeyOrderWouldGain(t *testing.T) {
+	at := func(seconds time.Duration) uint64 { return tso.Add(1<<40, seconds*time.Second) }
+	s := newSequencer(merge.Config{Memory: budget.New(1), Plan: &pullerv1.Plan{ResumeTs: at(0)}}, nil)
+	s.resolved, s.pending = at(30), []*schemaChange{{ts: at(10)}, {ts: at(20)}}
+	if course, _ := s.follow(merge.Course{}); course.KeyOrderGains != 0 {
+		t.Errorf("before it lacks room, it would gain only %v", course.KeyOrderGains)
+	}
+	s.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: at(25)}))
+	if course, _ := s.follow(merge.Course{Restart: true}); course.KeyOrderGains != 10*time.Second {
+		t.Errorf("it would gain %v", course.KeyOrderGains)
+	}
+}
+
+func TestOnlyAStreamWithRowsAsksToBeToldThatItsTablesAreUnchanged(t *testing.T) {
+	a := newAheadStream()
+	if a.expect(t, position.Position{TS: 10}, 10, ""); a.schemas.demand.To() != 0 {
+		t.Error("an idle stream asks")
+	}
+	if a.commit(12); a.schemas.demand.To() < 12 {
+		t.Error("a row waits, and its stream does not ask")
 	}
 }
 

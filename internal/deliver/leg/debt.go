@@ -35,8 +35,9 @@ const (
 // that restarts more often than it can read such a stretch would never get past it, unless it is cut by time.
 // The running repair owns the fields that only repairs use.
 type debt struct {
-	// refillFailed says that the leg's last refill brought it nothing.
+	// refillFailed says that the leg's last refill brought it nothing, and bestRefill is the most that one has brought.
 	refillFailed bool
+	bestRefill   time.Duration
 	refill.Debt
 	// state is the stream's for the next repair. cameBack says that the consumer's last stream ended within this debt.
 	state    streamState

@@ -173,6 +173,33 @@ func TestOneCrashDoesNotCondemnAConsumerToSlowRefills(t *testing.T) {
 	}
 }
 
+// The disk holds about twenty seconds of a debt of two minutes.
+func TestADebtComesInTimeOrderIfTheDiskHoldsMoreThanLiesBetweenTwoSchemaChanges(t *testing.T) {
+	for between, wantSorted := range map[time.Duration]bool{0: false, 3 * time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
+			giveDisk(t, m, service, 200<<10)
+			from := now()
+			time.Sleep(2 * time.Minute)
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Session: 1}, ProgressTs: from}, KeyOrderGainsMs: uint64(between.Milliseconds())}
+			end, longestStride := now(), time.Duration(0)
+			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(message *pullerv1.ReadResponse) error {
+				if message.ResolvedTs > from {
+					longestStride, from = max(longestStride, tso.Sub(message.ResolvedTs, from)), message.ResolvedTs
+				}
+				if from >= end {
+					return errCaughtUp
+				}
+				return nil
+			})
+			if err := l.serve(t.Context(), service.config.Feed.(feedOf)); !errors.Is(err, errCaughtUp) || wantSorted != (longestStride < 10*time.Second) {
+				t.Errorf("with %v between schema changes, watermarks came up to %v apart, and then: %v", between, longestStride, err)
+			}
+			time.Sleep(time.Minute) // for its refill to end
+		})
+	}
+}
+
 func TestAConsumerThatStopsCrashingIsNotHeldToShortStrides(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, service := startModel(t, 2, 1<<30, 300*time.Millisecond, 0)

@@ -1279,6 +1279,8 @@ type ReadRequest struct {
 	Remembers bool `protobuf:"varint,12,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	// In a later request of a leg of schemas: rows wait, so the reader wants to be sent Unchanged up to here.
 	WantsUnchangedToTs uint64 `protobuf:"fixed64,13,opt,name=wants_unchanged_to_ts,json=wantsUnchangedToTs,proto3" json:"wants_unchanged_to_ts,omitempty"`
+	// Unless 0, about how much of one read of history in key order the reader can use. It cannot hold what follows its next schema change.
+	KeyOrderGainsMs uint64 `protobuf:"varint,14,opt,name=key_order_gains_ms,json=keyOrderGainsMs,proto3" json:"key_order_gains_ms,omitempty"`
 	// The reader is a puller, which applies the plan's columns and where. Where there are tokens, only a peer is believed.
 	FromPuller bool `protobuf:"varint,60,opt,name=from_puller,json=fromPuller,proto3" json:"from_puller,omitempty"`
 	// The id of a dictionary that the reader is reading.
@@ -1355,6 +1357,13 @@ func (x *ReadRequest) GetRemembers() bool {
 func (x *ReadRequest) GetWantsUnchangedToTs() uint64 {
 	if x != nil {
 		return x.WantsUnchangedToTs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetKeyOrderGainsMs() uint64 {
+	if x != nil {
+		return x.KeyOrderGainsMs
 	}
 	return 0
 }
@@ -1804,7 +1813,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\x10\v\"G\n" +
 	"\bProgress\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05range\x12\x0e\n" +
-	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xd1\x02\n" +
+	"\x02ts\x18\x02 \x01(\x04R\x02ts\"\xfe\x02\n" +
 	"\vReadRequest\x12)\n" +
 	"\x03leg\x18\x01 \x01(\v2\x17.fairfeed.puller.v1.LegR\x03leg\x123\n" +
 	"\tunscanned\x18\x04 \x03(\v2\x15.fairfeed.v1.KeyRangeR\tunscanned\x12\x18\n" +
@@ -1812,7 +1821,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vmin_page_ts\x18\n" +
 	" \x01(\x04R\tminPageTs\x12\x1c\n" +
 	"\tremembers\x18\f \x01(\bR\tremembers\x121\n" +
-	"\x15wants_unchanged_to_ts\x18\r \x01(\x06R\x12wantsUnchangedToTs\x12\x1f\n" +
+	"\x15wants_unchanged_to_ts\x18\r \x01(\x06R\x12wantsUnchangedToTs\x12+\n" +
+	"\x12key_order_gains_ms\x18\x0e \x01(\x04R\x0fkeyOrderGainsMs\x12\x1f\n" +
 	"\vfrom_puller\x18< \x01(\bR\n" +
 	"fromPuller\x12\x1e\n" +
 	"\n" +
