@@ -99,7 +99,7 @@ func TestAStreamSaysWhyItCannotHoldChanges(t *testing.T) {
 }
 
 func TestAStreamThatCouldNotHoldChangesSaysHowLittleKeyOrderWouldGain(t *testing.T) {
-	at := func(seconds time.Duration) uint64 { return tso.Add(1<<40, seconds*time.Second) }
+	at := func(seconds int) uint64 { return tso.Add(1<<40, time.Duration(seconds)*time.Second) }
 	s := newSequencer(merge.Config{Memory: budget.New(1), Plan: &pullerv1.Plan{ResumeTs: at(0)}}, nil)
 	s.resolved, s.pending = at(30), []*schemaChange{{ts: at(10)}, {ts: at(20)}}
 	if course, _ := s.follow(merge.Course{}); course.KeyOrderGains != 0 {

@@ -142,6 +142,11 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The cluster
 
+- [A puller that had limped never got work again](recovered-puller-never-gets-work.md)
+- [One consumer's thin link took healthy pullers' keys](thin-consumer-link-empties-pullers.md)
+- [A slow consumer held up the relief of a slow puller](slow-consumer-holds-up-relief.md)
+- [After a cut had healed, sound pullers were called slow and lost their keys](healed-cut-condemns-sound-pullers.md)
+- [With zones, the one puller that a stream could reach never stood in](near-puller-never-stands-in.md)
 - [A slow etcd took lag to 44 s](slow-etcd-stops-streams.md)
 - [Sinks went to processes that could not run them](sinks-ignore-their-runners-health.md)
 - [Replacing the members of `--etcd` stopped every stream](etcd-members-replaced.md)
@@ -159,6 +164,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [Idle streams of tables delayed every stream's rows](idle-streams-delay-all-rows.md)
+- [A debt of tables that outgrew the disk was read again for each DDL](table-debt-is-read-again-for-each-ddl.md)
 - [A consumer on a slow link is ended again and again while quick ones keep memory short](slow-link-starves-beside-quick-readers.md)
 - [Streams that waited for a full puller kept each other out for ever](waiting-streams-keep-each-other-out.md)
 - [One subscription's expired position gave healthy streams `UNAVAILABLE`](expired-position-fails-other-streams.md)
@@ -713,6 +720,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Statuses and alerts
 
+- [A consumer that hung behind a proxy seemed not to be connected](proxied-consumer-seems-absent.md)
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
 - [A status could miss a scan, or misjudge its wait](scans-have-false-statuses.md)
 - [`cluster wait` returned while no process ran a sink](cluster-wait-ignores-sinks.md)

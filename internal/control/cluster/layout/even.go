@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A recut must bring the peak down to MaxPeakAfter of what it was, or raise the room that it leaves by minRoomGain.
+// MaxPeakAfter is the part of the peak that a recut may leave, unless it raises the room by minRoomGain.
 // No recut helps a hot spot that cannot be split, so none is made.
 const MaxPeakAfter, minRoomGain = 0.9, 0.4
 

@@ -1,0 +1,13 @@
+# A slow consumer held up the relief of a slow puller
+
+**Found by** an independent model-run test of the system at its limits.
+
+**How it showed.** One consumer was 50 s behind when a puller lost most of its CPU. The hand-overs waited for that consumer, and six healthy subscriptions were 25 to 29 s behind.
+
+**Cause.** A hand-over waited up to three minutes for late legs to reach the successor's log, whoever else was waiting. With that mended, one run on crowded cores still lagged 28 s. By reading, a leg that is over 10 s behind stayed with its starved former owner until it reached the new owner's log, and lost ground all the way.
+
+**Fix.** A hand-over waits for late legs only while every puller has room. A piece that keeps losing ground at a slow puller goes to the owner, though that must read the store.
+
+**Cost.** After such a hand-over, a late stream that opens anew reads its backlog from the store. It was not measured at full size.
+
+**Tests.** `cluster.TestAHandOverWaitsForNoLateLegWhileAPullerLacksRoom` and `merge.TestALegThatLosesGroundAtASlowFormerOwnerReadsTheStoreAtTheNewOne`.

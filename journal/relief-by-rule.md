@@ -1,0 +1,56 @@
+# Relief by rule
+
+## The problem
+
+No row was lost under any load, but the cures for a slow puller stalled healthy streams. Each of [these](bugs/recovered-puller-never-gets-work.md) [four](bugs/thin-consumer-link-empties-pullers.md) [bugs](bugs/healed-cut-condemns-sound-pullers.md) [had](bugs/slow-consumer-holds-up-relief.md) one controller take another's guess for a measurement:
+a stream's record became a verdict, the verdict a delay, the delay a limit of CPU, and the limit a stored share. Each could be kept alive by something other than its cause.
+
+## The rules
+
+| Rule | Where |
+|---|---|
+| A reader reports only what it has measured, beside a leg that keeps up | `merge.departure` and `trails` |
+| What one host alone finds makes no puller slow | `leg.outrun` |
+| A verdict stays a verdict | `health.Health.Outrun`, and relief's `penalty` |
+| All that is held against a puller has its own time | `cluster.bound`. `health.Record` can no longer be prolonged |
+| Nothing waits for a late reader while a puller lacks room | `heartbeats.canWait` |
+| Any puller that answers may stand in | `piece.candidates` |
+
+`relief.decide` takes a check and the stored state, and returns the next state. It has no clock, goroutine or I/O.
+
+One comparison is still across different keys: with no second copy, a piece that trails the stream's others is the only sign of a slow path. Without it such a puller would keep its keys for good, so it stays, under the rule for hosts.
+
+## The model
+
+`days_test.go` plays the real relief, drift and hand-overs among two to eight pullers. A day has bursts and six kinds of fault, which overlap and last from a second to an hour.
+Once the load has fitted the sound pullers for a minute, by the sizing rule, none may be overloaded and no key may move. The minute begins again when a penalty runs out or a share comes back, since giving work back is a move, and the only way to learn of a recovery.
+A faulty puller may keep a sliver that is too small to give away. The model knows nothing of readers, logs or the cost of a move.
+
+The first rewrite only gave each penalty a clock, and failed 20 days of 100. These were the causes, most of them older than the rewrite:
+
+| What the model showed | Change |
+|---|---|
+| A sliver on a dead puller was the fullest thing in the cluster, so no plan lowered the peak and nobody else was relieved. A hot key does the same | A plan is also taken if it cures one puller and harms none |
+| Keys were offered only to the emptiest puller, which was often the slow one, with room for no gift | They go to the one that lacks the most |
+| An idle puller's unknown link was taken to be as thin as the thinnest | It is taken to carry what the busiest does |
+| One puller was short of CPU and another of its link, and neither resource's plan helped | One more plan goes by each puller's scarcest resource |
+| A hand-over to a puller that could not reach the store never ended, and its giver was never judged again | After ten checks the next plan starts from where the keys are |
+| A thin path shows no limit, so three or four reliefs each took a part | A puller that is slow again keeps half at most, with no wait |
+| A puller that was catching up was relieved again | It is not, if it will be fresh in 20 s |
+
+## What failed
+
+| We thought | What happened |
+|---|---|
+| Old limits can be dropped whenever a relief finds nothing to move | A sliver that could not be moved then gave another weak puller a full share. They go only if the load would not fit under them |
+| Each resource can be asked alone whether the load fits | It fitted each and not both. Failures rose from 9 days in 1,000 to 15 |
+| A puller that gains needs no relief | One gained 1% a second for 100 s, beside an idle one |
+| A failed try should wait three times as long, as a stream's does | Not built: a puller that had really recovered would then idle for minutes. So while the load does not fit, tries repeat |
+
+## For whoever makes a hand-over keep the log
+
+- Three rules exist only because a move loses the log: `canWait` with `covers` and `lateLegPatience`, `puller/handovers.go`, and the case of `pick` for a leg that is `losing`. Once a new owner can read a peer's log, delete all three.
+- A slow former owner is a slow source of its log too. Keep the store as the other choice.
+- `noteTakers` gives a successor ten checks after its shards are live. Copying a log must count as filling, or the hand-over will seem stuck.
+- A try at a weak puller costs two moves. Cheap moves make `boundStands` cheap, and the model can then be given their cost.
+- Shedding, declines, the second copies' keeper and the sinks' fitness were left as they were. All read `health.Board`, and none feeds relief.
