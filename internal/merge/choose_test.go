@@ -211,7 +211,6 @@ func TestAStreamReturnsFromASubstituteAfterACutAndBlamesNobody(t *testing.T) {
 		c.wantLegsSoon(t, map[string]int{"a": 1, "b": 1, "c": 1})
 		c.set("a", condition{hung: true})
 		c.set("b", condition{hung: true})
-		time.Sleep(15 * time.Second)
 		c.wantLegsSoon(t, map[string]int{"c": 3})
 		c.set("a", condition{noCopies: true})
 		c.set("b", condition{noCopies: true})

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	days     = flag.Uint64("days", 20, "how many days of faults the model of relief plays")
+	days     = flag.Uint64("days", 50, "how many days of faults the model of relief plays")
 	firstDay = flag.Uint64("first-day", 0, "the seed of the first")
 )
 
