@@ -757,6 +757,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [With an empty CA file, Python sent its token in plain text](python-empty-ca-drops-tls.md)
 - [HTTP clients followed redirects, and quoted their own secrets](http-clients-follow-redirects.md)
 - [A backtick in a string hid a generated column's source](backtick-hides-generated-columns-source.md)
 - [`LIKE` took one emoji for another](like-takes-one-emoji-for-another.md)

@@ -48,10 +48,13 @@ class Connection:
         listed = setting(server, "SERVER").split(",") if server is None or isinstance(server, str) else server
         urls = [url.strip() for url in listed if url.strip()] or ["127.0.0.1:7480"]
         self._servers = [address_of(url) for url in urls]
-        authority = read_text(setting(ca, "CA"))
+        authority = read_text(ca_file := setting(ca, "CA"))
+        if ca_file and "BEGIN CERTIFICATE" not in authority:
+            raise ValueError(f"{ca_file} holds no PEM certificate")
         if tls is None:
             tls = setting(None, "TLS").lower() not in ("", "0", "f", "false")
-        self._credentials = grpc.ssl_channel_credentials(authority.encode() or None) if tls or authority or urls[0].startswith("https://") else None
+        secure = tls or authority or any(url.startswith("https://") for url in urls)
+        self._credentials = grpc.ssl_channel_credentials(authority.encode() or None) if secure else None
         self._token, self._token_file = setting(token, "TOKEN"), "" if token else setting(token_file, "TOKEN_FILE")
         read_text(self._token_file)  # so that a missing file is told at once
         self.patience_s = SILENCE_S

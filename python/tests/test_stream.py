@@ -13,6 +13,7 @@ from pathlib import Path
 import fairfeed
 import grpc
 from fairfeed import api
+from fairfeed.connection import Connection
 
 Event = api.SubscribeResponse
 PATIENCE_S = 60
@@ -171,3 +172,13 @@ class StreamTest(unittest.TestCase):
     def test_a_server_that_is_no_address_is_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "HOST:PORT"):
             fairfeed.subscribe("s", server="127.0.0.1")
+
+    def test_tls_that_was_asked_for_is_never_left_out(self) -> None:
+        with tempfile.NamedTemporaryFile() as empty, self.assertRaisesRegex(ValueError, "no PEM certificate"):
+            fairfeed.subscribe("s", server="127.0.0.1:1", ca=empty.name)
+        plain = Puller(self, [grpc.StatusCode.NOT_FOUND])
+        connection = Connection([plain.address, f"https://{plain.address}"], None, None, "token", None)
+        self.addCleanup(connection.close)
+        with self.assertRaises(fairfeed.Error):
+            next(connection.subscribe(api.SubscribeRequest()))
+        self.assertEqual(plain.requests, [])
