@@ -43,14 +43,18 @@ test:
 test-release:
 	go test -count=1 -tags release -run RunsTheDemo ./test
 
-# A rolling upgrade from the last release, under load. EARLIER names its program, which is otherwise built from the history.
+# A rolling upgrade from the last release, and one after a stop from the release before, under load.
+# EARLIER and OLDER name their programs, which are otherwise built from the history.
 LAST_RELEASE = 5f0f7990
-test-upgrade: $(if $(EARLIER),,bin/$(LAST_RELEASE))
-	$(GO_TEST) -v ./test/tables -run RollingUpgrade -earlier "$(if $(EARLIER),$(abspath $(EARLIER)),$$(realpath -qe bin/$(LAST_RELEASE)))"
+RELEASE_BEFORE = ef3b092d
+program_of = $(if $(1),$(abspath $(1)),$$(realpath -qe bin/$(2)))
+test-upgrade: $(if $(EARLIER),,bin/$(LAST_RELEASE)) $(if $(OLDER),,bin/$(RELEASE_BEFORE))
+	$(GO_TEST) -v ./test/tables -run 'RollingUpgrade|UpgradeAfterAStop' \
+		-earlier "$(call program_of,$(EARLIER),$(LAST_RELEASE))" -older "$(call program_of,$(OLDER),$(RELEASE_BEFORE))"
 
-bin/$(LAST_RELEASE):
-	if git cat-file -e $(LAST_RELEASE) 2>/dev/null; then source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && \
-		git archive $(LAST_RELEASE) | tar -x -C "$$source" && go build -C "$$source" -o '$(abspath $@)' ./cmd/fairfeed; fi
+bin/$(LAST_RELEASE) bin/$(RELEASE_BEFORE):
+	if git cat-file -e $(@F) 2>/dev/null; then source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && \
+		git archive $(@F) | tar -x -C "$$source" && go build -C "$$source" -o '$(abspath $@)' ./cmd/fairfeed; fi
 
 # The long tests, a few seeds of the fault campaign and of the history check, and many of the models, judged on what holds at any speed.
 test-faults: build

@@ -307,6 +307,18 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [Full file systems hid a restore of PD](full-disk-hides-pd-restore.md)
+- [A restore of etcd made an archive a mirror](restore-makes-archive-a-mirror.md)
+- [After a restore an archive skipped the changes of the outage](archive-skips-changes-after-restore.md)
+- [A restore took a replica past a rename that had stopped it](restore-skips-a-stop.md)
+- [A restore during a takeover's snapshot left truncated rows with the readers](restore-in-takeover-keeps-rows.md)
+- [A sink's own rescan held its subscription after a restore](own-rescan-holds-after-restore.md)
+- [An upgrade from `ef3b092d` emptied a webhook's copy, and undid edits at a replica](upgrade-changes-a-sinks-defaults.md)
+- [A puller of `ef3b092d` passed a stop at a rename](old-puller-ignores-rename-stop.md)
+- [An etcd that had replaced the pullers' own was called silent](replaced-etcd-called-silent.md)
+- [A repeated `apply` succeeded while a puller still sent a withheld column](repeated-apply-skips-silent-puller.md)
+- [An import, or a start in the past, passed a loss that the pullers had seen](import-misses-a-judged-loss.md)
+- [A loss from before its keys were added failed a healthy subscription](earlier-loss-fails-added-keys.md)
+- [The last release's `export` dropped the id by which an import notices a loss](old-command-export-hides-loss.md)
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)
 - [A sink that is held for a deleted one is given a remedy that nobody can follow](sink-held-for-a-deleted-one.md)
 - [A puller keeps a subscription waiting without end](subscription-waits-for-ever.md)

@@ -108,7 +108,7 @@ func (u *upgrade) copyWithNewKinds(spark *spark, search *searchServer, redis *re
 
 type opener = func(name string) (flags string, _ upgradeCopy)
 
-// inReplica has a URI that both releases take, so the new one audits. verify would not see what that mends, and compare does.
+// inReplica has a URI that every release takes, so it is audited if it was created since the audit. verify would not see what that mends, and compare does.
 func (u *upgrade) inReplica(source *session, d *database) opener {
 	return func(name string) (string, upgradeCopy) {
 		r := u.newReplica(source, d, name)

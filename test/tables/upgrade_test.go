@@ -25,7 +25,8 @@ import (
 
 var (
 	earlierProgram = flag.String("earlier", "", "the last release's fairfeed, from which TestRollingUpgrade starts")
-	upgradeLogs    = flag.String("upgrade-logs", "", "a directory in which TestRollingUpgrade leaves its processes' logs")
+	olderProgram   = flag.String("older", "", "the fairfeed of release ef3b092d, from which TestUpgradeAfterAStop starts")
+	upgradeLogs    = flag.String("upgrade-logs", "", "a directory in which an upgrade leaves its processes' logs")
 )
 
 // upgrade is a cluster that begins on the last release. Every kind of reader has a copy of each of two databases.
@@ -45,6 +46,8 @@ type upgrade struct {
 	random       *rand.Rand
 	// ddls counts the calls of alter.
 	ddls int
+	// rolls is false for a release whose processes must all stop first. That has no allow-list, and fewer kinds of sink.
+	rolls bool
 }
 
 const secret = "SECRET"
@@ -55,15 +58,23 @@ func tokenOf(name string) string {
 	return "the-long-token-of-" + holder
 }
 
-// TestRollingUpgrade does only what CHANGELOG.md and the manual say to, while rows and tables change. `make test-upgrade` runs it.
-func TestRollingUpgrade(t *testing.T) {
-	if *earlierProgram == "" {
-		t.Skip("it needs -earlier")
+func TestRollingUpgrade(t *testing.T)    { playUpgrade(t, *earlierProgram, true) }
+func TestUpgradeAfterAStop(t *testing.T) { playUpgrade(t, *olderProgram, false) }
+
+// playUpgrade does only what CHANGELOG.md and the manual say to, while rows and tables change. `make test-upgrade` runs it.
+func playUpgrade(t *testing.T, program string, rolls bool) {
+	if program == "" {
+		t.Skip("it needs that release's program")
 	}
-	u := startEarlierRelease(t)
-	u.copyWithEarlierKinds()
-	u.underLoad("the last release", func() {
-		u.changePeople("--columns 'people.users: !ssn, !tax_id*'")
+	u := startEarlierRelease(t, program, rolls)
+	spark, search, redis := startSpark(t), startSearch(t), startRedis(t)
+	if u.copyWithEarlierKinds(); rolls {
+		u.copyWithNewKinds(spark, search, redis)
+	}
+	u.underLoad("the earlier release", func() {
+		if u.changePeople("--columns 'people.users: !ssn, !tax_id*'"); rolls {
+			u.changePeople("--new-tables people.early")
+		}
 		u.people.run("ALTER TABLE users RENAME COLUMN ssn TO tax_id")
 		u.people.run("RENAME TABLE vault TO safe; CREATE TABLE early LIKE orders; INSERT early SELECT * FROM orders")
 		u.people.run("CREATE TABLE users_bak LIKE users; INSERT users_bak SELECT id, n, CONCAT(note, '" + secret + "'), tax_id FROM users")
@@ -76,7 +87,11 @@ func TestRollingUpgrade(t *testing.T) {
 		paused := u.someSinks()
 		u.ask(paused, "pause")
 		u.ask(u.someSinks(), "seek --force --to now --snapshot=rolling")
-		u.replaceServers()
+		if rolls {
+			u.replaceServers()
+		} else {
+			u.replaceServersAtOnce()
+		}
 		u.command("cluster wait --timeout 3m")
 		u.program = filepath.Join(bin, "fairfeed")
 		u.gateway.stop()
@@ -90,25 +105,26 @@ func TestRollingUpgrade(t *testing.T) {
 		u.command("subscription export " + laterExport)
 		u.alter()
 	})
-	spark, search, redis := startSpark(t), startSearch(t), startRedis(t)
-	u.underLoad("the addition of the new kinds of sink", func() {
-		u.copyWithNewKinds(spark, search, redis)
-		u.alter()
-	})
+	if !rolls {
+		u.underLoad("the addition of the new kinds of sink", func() {
+			u.copyWithNewKinds(spark, search, redis)
+			u.alter()
+		})
+	}
 	u.verify()
 
 	u.underLoad("the import of the new export", func() { u.restore(laterExport) })
-	u.underLoad("the import of the last release's export", func() {
+	u.underLoad("the import of the earlier release's export", func() {
 		u.restore(earlierExport)
 		u.changePeople(answers)
 	})
 	u.verify()
 }
 
-func startEarlierRelease(t *testing.T) *upgrade {
+func startEarlierRelease(t *testing.T, program string, rolls bool) *upgrade {
 	testtool.Find(t, "mysqld")
 	u := &upgrade{
-		t: t, program: must(filepath.Abs(*earlierProgram)), sinkDir: t.TempDir(), secrets: writeS3Secrets(t), logs: *upgradeLogs,
+		t: t, program: must(filepath.Abs(program)), rolls: rolls, sinkDir: t.TempDir(), secrets: writeS3Secrets(t), logs: *upgradeLogs,
 		random: rand.New(rand.NewPCG(*seed, 1)),
 	}
 	if u.logs == "" {
@@ -199,7 +215,7 @@ func (u *upgrade) replaceServers() {
 		u.alter()
 		switch first := u.servers[order[0]]; i {
 		case 0:
-			u.people.run("CREATE TABLE late LIKE orders; INSERT late SELECT * FROM orders; CREATE TABLE loot LIKE safe; INSERT loot SELECT * FROM safe")
+			u.people.run(lateTables)
 		case 1: // Commands on a subscription that withholds would wait.
 			u.ask(slices.DeleteFunc(u.someSinks(), func(c *upgradeCopy) bool { return c.source == u.people }), "seek --force --to now --snapshot=rolling")
 		case 2: // What the new release has written to a destination may then be the earlier one's to go on with.
@@ -208,6 +224,28 @@ func (u *upgrade) replaceServers() {
 			u.alter()
 			first.start(program)
 		}
+	}
+}
+
+const lateTables = "CREATE TABLE late LIKE orders; INSERT late SELECT * FROM orders; CREATE TABLE loot LIKE safe; INSERT loot SELECT * FROM safe"
+
+// replaceServersAtOnce first tries to roll, which must be refused and leave the others running.
+func (u *upgrade) replaceServersAtOnce() {
+	first, program := u.servers[u.random.IntN(len(u.servers))], filepath.Join(bin, "fairfeed")
+	first.stop()
+	output, err := exec.CommandContext(u.t.Context(), program, append(first.args, "--connect-timeout", "2s")...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "stop all such processes first") {
+		u.t.Fatalf("beside the earlier release it ends with %v: %s", err, output)
+	}
+	first.start(u.program)
+	u.alter()
+	for _, s := range u.servers {
+		s.stop()
+	}
+	u.people.run(lateTables)
+	for _, s := range u.servers {
+		u.alter()
+		s.start(program)
 	}
 }
 

@@ -28,6 +28,10 @@ func TestAnExportIsRefusedToAProgramThatWouldDropSomeOfIt(t *testing.T) {
 	if code := export(metadata.NewOutgoingContext(t.Context(), Header(version.Protocol)), unnamed); code != codes.FailedPrecondition {
 		t.Errorf("a program that names only its protocol gets %s", code)
 	}
+	lastRelease := metadata.Join(Header(version.LastProtocol), metadata.Pairs(exportHeader, "6"))
+	if code := export(metadata.NewOutgoingContext(t.Context(), lastRelease), unnamed); code != codes.FailedPrecondition {
+		t.Errorf("the last release, which would drop last_shard_id, gets %s", code)
+	}
 	if code := export(t.Context(), unnamed); code != codes.OK {
 		t.Errorf("a plain gRPC client gets %s", code)
 	}
