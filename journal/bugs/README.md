@@ -868,6 +868,16 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Replicas
 
+- [`adopt=true` took an archive's kept table, and another store's paused one](adoption-takes-a-living-table.md)
+- [A replica forgot a rescan that it had failed to ask for](replica-forgets-its-rescan.md)
+- [Widening a column changed the virtual columns that read it](widening-changes-virtual-values.md)
+- [A delete at a replica went unnoticed before the table had its trigger](delete-before-the-trigger.md)
+- [The audit found a wrong row and did not mend it](audit-passes-over-a-wrong-row.md)
+- [A swap that widened a key stopped at a reader's foreign key](swap-stops-at-foreign-key.md)
+- [An index over an expression was built before the update that made it possible](index-runs-ahead-of-its-rows.md)
+- [A reader's foreign key stopped a replica in PostgreSQL](plain-foreign-key-stops-postgres.md)
+- [Every update reset a reader's column, in a table with a unique prefix](any-update-resets-added-column.md)
+- [A table that the operator had kept was taken for a restore's leftover](kept-table-is-taken-away.md)
 - [A swap stopped at a row that a virtual column could not compute](swap-stops-at-virtual-column.md)
 - [A swap's copy never outlasted a balancer's idle limit](swap-never-outlasts-a-balancer.md)
 - [A swap of three statements dropped a reader's columns and indexes](three-renames-drop-additions.md)

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -180,6 +181,20 @@ var archiveCases = map[string]func(*replica){
 		}
 		r.expectRescan(at(21), 1)
 		r.expectAside("id", "1 2")
+	},
+
+	"no mirror adopts its tables, and nobody one that it has kept": func(r *replica) {
+		t := r.plain(1, "t")
+		r.loadArchive(t)
+		next := r.successor()
+		next.params, next.tables = "adopt=true", r.tables
+		sinktest.Stops(r, next.try(scan(20, r.tables)), "--skip delete")
+		r.seek(20)
+		r.deliver(at(21))
+		next.part.Skips = r.part.Skips
+		next.part.Delivers = func(context.Context, string, uint64) (bool, error) { return true, nil }
+		sinktest.Stops(r, next.try(), "still exists")
+		r.expect(allRows, "1:4711 2:20")
 	},
 
 	"its progress says that it is one": func(r *replica) {

@@ -34,10 +34,12 @@ type audited struct {
 	asked  keys.Set
 	// amid, unless nil, runs within the next slice, after its table has been read once.
 	amid func()
+	// bytesRead is what each slice claims. Rows that seem large make for short slices.
+	bytesRead uint64
 }
 
 func (r *replica) audit(t table, store ...change.Change) *audited {
-	a := &audited{replica: r, t: t, store: store}
+	a := &audited{replica: r, t: t, store: store, bytesRead: 1 << 21}
 	slices.SortFunc(a.store, func(x, y change.Change) int { return strings.Compare(string(x.Key), string(y.Key)) })
 	r.params += "&audit-interval=10ms&audit-rate=1GiB"
 	r.part.Rescan = func(_ context.Context, set keys.Set) error {
@@ -94,8 +96,7 @@ func (a *audited) compare(ctx context.Context, freeze func(context.Context) (des
 			expected[string(e.Row)] = e
 		}
 	}
-	// Rows that seem so large make for short slices.
-	found = destination.Comparison{Rows: uint64(len(expected)), BytesRead: 1 << 21}
+	found = destination.Comparison{Rows: uint64(len(expected)), BytesRead: a.bytesRead}
 	err = slice.Scan(func([]byte) *fairfeedv1.Table { return t.Table }, func(e *destination.Entry) {
 		if want, ok := expected[string(e.Row)]; !ok {
 			d.Extra++
@@ -213,6 +214,24 @@ var auditCases = map[string]func(*replica){
 				r.expectWhole(want)
 			})
 		}
+	},
+
+	"slices that grow mend every row in one pass": func(r *replica) {
+		t := r.plain(1, "t")
+		var rows []change.Change
+		for id := range 12_000 {
+			rows = append(rows, t.put(id, 1))
+		}
+		a := r.audit(t, rows...)
+		a.bytesRead = 0 // No slice begins before the next flush.
+		r.exec("UPDATE @.t SET n = 0 WHERE id IN (100, 11000)")
+		a.until("a proof", func(p destination.Proof) bool {
+			if strings.Contains(p.Lacks, "lists the rows") {
+				r.Fatal(p.Lacks)
+			}
+			return p.ProvedTS != 0
+		})
+		a.expectMended(2)
 	},
 
 	"an extra row stays, and keeps the watermark away until it goes": func(r *replica) {

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -11,6 +12,26 @@ var collationCases = map[string]func(*replica){
 	"latin1 beside a text that ignores case": func(r *replica) { r.compareWidened("latin1_bin", "utf8mb4_general_ci") },
 	"ascii beside utf8":                      func(r *replica) { r.compareWidened("ascii_bin", "utf8_general_ci") },
 	"latin1 beside MySQL 8's collation":      func(r *replica) { r.compareWidened("latin1_bin", "utf8mb4_0900_ai_ci") },
+
+	"a form with no known rule is left out, with what reads it": func(r *replica) {
+		if r.kind != mySQL {
+			r.Skip("it computes no such form anyway")
+		}
+		t := r.table(1, "t", 1, number("id"), text("a", "latin1_bin"), text("b", "utf8mb4_general_ci"))
+		for i, expression := range []string{
+			"field(`a`, `b`, 'x')", "`a` = cast(`b` as char charset utf8mb4)", "`v1` + 1", "soundex(`a`) = `b`",
+			"field(`a`, 'y', 'x')", "length(`a`) = length(`b`)", "soundex(`b`) = `b`", "locate('x', `a`) + locate('x', `b`)",
+		} {
+			t = t.computing(number(fmt.Sprint("v", i)), expression)
+		}
+		r.load([]table{t}, t.put(1, "x", "X"))
+		sinktest.Must(r, r.persist(at(20, t.put(2, "中", "y"))))
+		r.expect("SELECT column_name FROM information_schema.columns WHERE table_schema = '@' AND column_name LIKE 'v_'", "v4 v5 v6 v7")
+		w := r.running()
+		if sinktest.Must(r, r.goOn(w, at(21))); !strings.Contains(w.Proof().Lacks, "lacks the virtual column v0") {
+			r.Errorf("the sink reports %q", w.Proof().Lacks)
+		}
+	},
 
 	"collations that do not mix": func(r *replica) {
 		r.needMySQL()

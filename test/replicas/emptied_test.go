@@ -25,6 +25,25 @@ var emptiedCases = map[string]func(*replica){
 		r.expectEmptied()
 	},
 
+	"a table that lacks its trigger withholds the watermark, and holds up no other's": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("it gets no triggers")
+		}
+		t, other := r.plain(1, "t"), r.plain(2, "other")
+		r.exec(plainTable)
+		unlock := r.hold("LOCK @.t IN SHARE UPDATE EXCLUSIVE MODE")
+		r.tables, r.batches = []table{t}, []batch{scan(startTS, []table{t}), at(createdTS)}
+		w := r.running()
+		if r.expectNoWatermark(); w.Flaw() == nil {
+			r.Error("the sink does not say why")
+		}
+		sinktest.Must(r, r.goOn(w, ddl(20, table{}, other)))
+		r.expect("SELECT count(*) FROM pg_trigger WHERE tgrelid = '@.other'::regclass", "1")
+		unlock()
+		r.deliver(at(21))
+		r.expectWhole("")
+	},
+
 	"a delete that the sink's own waits for": func(r *replica) {
 		t := r.plain(1, "t")
 		r.load([]table{t}, t.put(1, 1), t.put(2, 2), t.put(3, 3))

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -11,6 +12,20 @@ import (
 
 // A sink leaves the server's other users alone.
 var neighbourCases = map[string]func(*replica){
+	"another store's subscription may be paused": func(r *replica) {
+		t := r.plain(1, "t")
+		r.env.StoreID = 1
+		r.load([]table{t}, t.put(1, 1))
+		next := r.successor()
+		next.env.StoreID, next.part.Name, next.params, next.tables = 2, "other", "adopt=true", r.tables
+		remedy := fmt.Sprint("DELETE FROM fairfeed.parts WHERE subscription_id = ", r.part.ID)
+		sinktest.Stops(r, next.try(scan(20, r.tables, t.put(2, 2))), remedy)
+		r.expectWhole("1:1")
+		r.exec(remedy)
+		next.deliver()
+		r.expect(allRows, "2:2")
+	},
+
 	"a new table needs no lock on its database": func(r *replica) {
 		t, other := r.plain(1, "t"), must(r.db.Conn(r.Context()))
 		defer other.Close()

@@ -47,6 +47,29 @@ var restoreCases = map[string]func(*replica){
 		r.expectAside("id, n", "1:4711 1:4711 2:20 2:20")
 	},
 
+	"with no restore, a table that somebody has kept stays": func(r *replica) {
+		t, other := r.plain(1, "t"), r.plain(2, "other")
+		r.load([]table{t, other}, t.put(1, 4711))
+		r.moveAway("t")
+		r.seek(20, other)
+		r.deliver(at(21))
+		r.exec("ALTER TABLE @.former_t RENAME TO " + r.either("@.", "") + "t")
+		r.deliver(at(22))
+		r.expectWhole("1:4711")
+	},
+
+	"a request for a rescan that fails is made again": func(r *replica) {
+		t, spare := r.plain(1, "t"), r.plain(2, "spare")
+		r.load([]table{t, spare})
+		r.restoreProgressAfter(ddl(20, t, t.renamed("spare"), spare, spare.renamed("t")))
+		unanswered := errors.New("etcd does not answer")
+		r.part.Rescan = func(context.Context, keys.Set) error { return unanswered }
+		if err := r.try(at(muchLater)); !errors.Is(err, unanswered) {
+			r.Fatal(err)
+		}
+		r.expectRescan(at(muchLater+1), 1, 2)
+	},
+
 	"unlike tables stop the sink until they are renamed": func(r *replica) {
 		t, spare := r.plain(1, "t"), r.plain(2, "spare").converted()
 		r.load([]table{t, spare}, t.put(1, 1), spare.put(2, "b"))

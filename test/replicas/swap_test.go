@@ -95,6 +95,19 @@ var swapCases = map[string]func(*replica){
 		r.expect(allTables, "next t")
 	},
 
+	"a foreign key outlasts a swap that widens what it refers to": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("the sink drops such a key")
+		}
+		t, items := r.plain(1, "t").edit(func(t *fairfeedv1.Table) { t.Columns[0].Type = fairfeedv1.Column_INT }), r.plain(2, "items")
+		next := r.plain(3, "next")
+		r.load([]table{t, items, next}, t.put(1, 1), items.put(5, 1), next.put(1, 2))
+		r.exec("ALTER TABLE @.items ADD CONSTRAINT mine FOREIGN KEY (n) REFERENCES @.t")
+		r.deliver(ddl(20, t, table{}, next, next.renamed("t")))
+		r.expectWhole("1:2")
+		r.expect("SELECT conname FROM pg_constraint WHERE confrelid = '@.t'::regclass", "mine")
+	},
+
 	"the copy is divided, and takes each row once": func(r *replica) {
 		t := r.plain(1, "t")
 		next := r.table(2, "next", 2, text("s", "utf8mb4_bin"), number("id"))

@@ -128,6 +128,43 @@ var windowCases = map[string]func(*replica){
 		r.expectWhole("3:0")
 	},
 
+	"foreign keys that stay on get an order that they allow": func(r *replica) {
+		if r.kind != postgreSQL {
+			r.Skip("any user may switch them off")
+		}
+		r.demote()
+		items, t, notes := r.plain(1, "items"), r.plain(2, "t"), r.plain(3, "notes")
+		r.load([]table{items, t, notes}, t.put(1, 0), t.put(2, 0), items.put(10, 1), items.put(20, 2), notes.put(100, 10))
+		r.exec("ALTER TABLE @.items ADD FOREIGN KEY (n) REFERENCES @.t ON DELETE RESTRICT; ALTER TABLE @.notes ADD FOREIGN KEY (n) REFERENCES @.items")
+		r.deliver(at(20, remove(t.put(1, 0)), remove(items.put(10, 1)), remove(notes.put(100, 10)), t.put(3, 0), items.put(30, 3), notes.put(300, 30)))
+		r.expectWhole("2:0 3:0")
+		sinktest.Must(r, r.persist(joined(at(21, update(items.put(20, 2), items.put(20, 3))), at(22, remove(t.put(2, 0))))))
+		r.expectWhole("3:0")
+		r.expect("SELECT * FROM @.items", "20:3 30:3")
+	},
+
+	"an index over a computed value waits for the rows before it": func(r *replica) {
+		t := r.plain(1, "t").computing(number("v"), "`n` + 1")
+		r.load([]table{t})
+		overExpression := t.indexed("id")
+		overExpression.Indexes[1].Parts[0] = &fairfeedv1.Index_Part{Expression: "`n` + 1"}
+		for _, next := range []table{t.indexed("v"), overExpression} {
+			if w := r.running(); w.Passes(ddl(20, t, next).changes) {
+				r.Errorf("the index %v runs ahead", next.Indexes[1])
+			}
+		}
+	},
+
+	"an update that frees no unique value keeps a reader's column": func(r *replica) {
+		t := r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin"), number("n")).unique(3, "s")
+		r.load([]table{t}, t.put(1, "a", 1), t.put(2, "b", 1))
+		r.exec("ALTER TABLE @.t ADD mine integer; UPDATE @.t SET mine = 7")
+		r.deliver(at(20, update(t.put(1, "a", 1), t.put(1, "a", 2))))
+		r.expectWhole("1:a:2:7 2:b:1:7")
+		r.deliver(at(21, update(t.put(1, "a", 2), t.put(1, "b", 2)), update(t.put(2, "b", 1), t.put(2, "a", 1))))
+		r.expect("SELECT id, s FROM @.t", "1:b 2:a")
+	},
+
 	"in an archive the latest row of a key stays, whatever its id in the store, also after a replay": func(r *replica) {
 		t := r.plain(1, "t")
 		r.part.Skips.Delete = true

@@ -91,5 +91,8 @@ func (c *conn) Hindrances(altered replica.Name, refusal error) (map[replica.Name
 	return drops, err
 }
 
+// References finds none, since every session switches foreign keys off.
+func (*conn) References() ([][2]replica.Name, error) { return nil, nil }
+
 // Rekey is never due, since each table has its own names for indexes.
 func (dialect) Rekey(*replica.Table, string) []string { return nil }

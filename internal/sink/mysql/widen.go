@@ -100,8 +100,7 @@ func (d dialect) Inherited(source *fairfeedv1.Table, has replica.Widenings) repl
 		wider := func(c *fairfeedv1.Column) bool {
 			kind, _ := row.Describe(c)
 			anyScript := kind == row.JSON || (kind == row.Text || len(c.Members) > 0) && c.Charset != "latin1" && c.Charset != "ascii"
-			return ((has[c.Id]|needs[c.Id])&replica.AnyCharacter != 0 || unchecked && anyScript) &&
-				strings.Contains(strings.ToLower(v.GeneratedExpression), strings.ToLower(d.Quote(c.Name)))
+			return ((has[c.Id]|needs[c.Id])&replica.AnyCharacter != 0 || unchecked && anyScript) && d.reads(v.GeneratedExpression, c)
 		}
 		if slices.ContainsFunc(all, wider) || unchecked && strings.ContainsFunc(expression.Name.ReplaceAllString(v.GeneratedExpression, ""), lacks[v.Charset]) {
 			needs[v.Id] = replica.AnyCharacter
@@ -150,11 +149,36 @@ func (d dialect) Recollate(source *fairfeedv1.Table, widenings replica.Widenings
 	})
 }
 
-func (dialect) Widen(source *fairfeedv1.Table, widenings replica.Widenings) *fairfeedv1.Table {
+// dropDoubtful takes away the virtual columns and indexes whose values the widenings may change, and those that read them.
+func (d dialect) dropDoubtful(source *fairfeedv1.Table, widenings replica.Widenings) {
+	isWidened := func(c *fairfeedv1.Column) bool {
+		return widenings[c.Id]&replica.AnyCharacter != 0 && lacks[c.Charset] != nil
+	}
+	var dropped []*fairfeedv1.Column
+	isDoubtful := func(computed string) bool {
+		return expression.MayCompareOtherwise(source, computed, isWidened) || slices.ContainsFunc(dropped, func(c *fairfeedv1.Column) bool { return d.reads(computed, c) })
+	}
+	for _, v := range source.VirtualColumns { // Each reads only earlier ones.
+		if isDoubtful(v.GeneratedExpression) {
+			dropped = append(dropped, v)
+		}
+	}
+	source.Indexes = slices.DeleteFunc(source.Indexes, func(index *fairfeedv1.Index) bool {
+		return slices.ContainsFunc(index.Parts, func(part *fairfeedv1.Index_Part) bool { return isDoubtful(part.Expression) })
+	})
+	source.VirtualColumns = slices.DeleteFunc(source.VirtualColumns, func(v *fairfeedv1.Column) bool { return slices.Contains(dropped, v) })
+}
+
+func (d dialect) reads(computed string, c *fairfeedv1.Column) bool {
+	return strings.Contains(strings.ToLower(computed), strings.ToLower(d.Quote(c.Name)))
+}
+
+func (d dialect) Widen(source *fairfeedv1.Table, widenings replica.Widenings) *fairfeedv1.Table {
 	if len(widenings) == 0 {
 		return source
 	}
 	source = proto.CloneOf(source)
+	d.dropDoubtful(source, widenings)
 	for _, c := range slices.Concat(source.Columns, source.VirtualColumns) {
 		if widenings[c.Id]&replica.AnyCharacter != 0 && lacks[c.Charset] != nil {
 			c.Type, c.Charset, c.Collation = cmp.Or(largerText[c.Type], c.Type), "utf8mb4", widerCollation(c.Collation)

@@ -35,6 +35,8 @@ type replicaServer struct {
 type replicaConn struct {
 	*session
 	dialect
+	// checksKeys says that the session may not switch foreign keys off.
+	checksKeys bool
 }
 
 func (s replicaServer) Connect(ctx context.Context, env destination.Environment, name string, report func(error)) (replica.Conn, error) {
@@ -42,7 +44,7 @@ func (s replicaServer) Connect(ctx context.Context, env destination.Environment,
 	if err != nil {
 		return nil, err
 	}
-	c := replicaConn{opened, s.dialect}
+	c := replicaConn{session: opened, dialect: s.dialect}
 	if err := c.setUp(); err != nil {
 		c.Close()
 		return nil, err
@@ -50,13 +52,16 @@ func (s replicaServer) Connect(ctx context.Context, env destination.Environment,
 	return c, nil
 }
 
-func (c replicaConn) setUp() error {
+func (c *replicaConn) setUp() error {
 	if _, err := c.Exec(replicaSettings); err != nil {
 		return err
 	}
-	rows, err := replica.Query(c, lossyEncoding)
-	if err != nil || rows[0][0] == "" {
+	rows, err := replica.Query(c, "SELECT ("+lossyEncoding+"), current_setting('session_replication_role')")
+	if err != nil {
 		return err
+	}
+	if c.checksKeys = rows[0][1] != "replica"; rows[0][0] == "" {
+		return nil
 	}
 	return destination.Permanentf("the database has the encoding %s, which stores some different characters as one; use a database in UTF8", rows[0][0])
 }
@@ -238,6 +243,20 @@ func lockedOut(err error) bool {
 }
 
 func (d dialect) regclass(name replica.Name) string { return d.Text(name.SQL(d)) + "::regclass" }
+
+func (c replicaConn) References() (references [][2]replica.Name, _ error) {
+	if !c.checksKeys {
+		return nil, nil
+	}
+	rows, err := replica.Query(c, `SELECT DISTINCT child_schema.nspname, child.relname, parent_schema.nspname, parent.relname FROM pg_constraint
+		JOIN pg_class AS child ON child.oid = conrelid JOIN pg_namespace AS child_schema ON child_schema.oid = child.relnamespace
+		JOIN pg_class AS parent ON parent.oid = confrelid JOIN pg_namespace AS parent_schema ON parent_schema.oid = parent.relnamespace
+		WHERE contype = 'f'`)
+	for _, r := range rows {
+		references = append(references, [2]replica.Name{{Database: r[0], Table: r[1]}, {Database: r[2], Table: r[3]}})
+	}
+	return references, err
+}
 
 // CheckCascades can rely on the transaction's locks, which keep a foreign key from being added or dropped.
 func (c replicaConn) CheckCascades(written []replica.Name) error {

@@ -125,6 +125,9 @@ func (d dialect) Alter(diff replica.Diff) (statements []string) {
 			alter("ADD COLUMN", d.define(c))
 			continue
 		}
+		if diff.Empty && old.Type != c.Type {
+			statements = append(statements, d.spareReferences(t.Name, c.Name))
+		}
 		for _, action := range alterColumn(old, c, diff.Empty) {
 			alter("ALTER COLUMN", d.Quote(c.Name), action)
 		}
@@ -133,6 +136,15 @@ func (d dialect) Alter(diff replica.Diff) (statements []string) {
 		statements = append(statements, d.createIndex(t, index))
 	}
 	return statements
+}
+
+// spareReferences makes the foreign keys that refer to a column NOT VALID. A new type would have them checked while its table is empty.
+func (d dialect) spareReferences(name replica.Name, column string) string {
+	return "DO " + d.Text(fmt.Sprintf(`DECLARE key record; BEGIN
+		FOR key IN SELECT conrelid::regclass AS child, conname, pg_get_constraintdef(oid) AS definition FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid
+			WHERE contype = 'f' AND convalidated AND confrelid = %s AND conrelid <> confrelid AND attname = %s AND attnum = ANY (confkey) LOOP
+			EXECUTE format('ALTER TABLE %%s DROP CONSTRAINT %%I, ADD CONSTRAINT %%2$I %%3$s NOT VALID', key.child, key.conname, key.definition);
+		END LOOP; END`, d.regclass(name), d.Text(column)))
 }
 
 func aside(n int) string { return fmt.Sprint("_fairfeed_", n) }

@@ -81,7 +81,7 @@ func (w *writer) getsOnlyChanges(source *fairfeedv1.Table) bool {
 func (w *writer) acquire(source *fairfeedv1.Table) error {
 	t := w.designFor(source, &Table{Serial: newSerial()}, false)
 	o, err := w.occupantOf(t.Name)
-	if err == nil && o.exists && (!w.listed[source.Id] || w.isLeftover(t.Name)) && !w.adopts {
+	if err == nil && o.exists && (!w.listed[source.Id] || w.leftovers[t.Name]) && !w.adopts {
 		o, err = w.vacate(t.Name, true)
 	}
 	switch {
@@ -119,22 +119,34 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 }
 
 // checkOwnerIsGone passes a table that its owner has left out and emptied, since the server would not drop it.
-func (w *writer) checkOwnerIsGone(o occupant) error {
-	if o.table.abandoned() {
+func (w *writer) checkOwnerIsGone(o occupant, former progress, filled bool) error {
+	if o.table.abandoned() && !filled {
 		return nil
 	}
 	writers, err := Query(w.conn, w.conn.Holder(partLock(o.ownerID, 0)))
 	if err != nil {
 		return err
 	}
-	return w.turn.CheckOwnerIsGone(w.ctx, destination.Source{Name: o.owner, ID: o.ownerID}, len(writers) > 0,
-		o.table.String(), "send this one to another server, or "+w.leaveOutRemedy(o.table.Name))
+	remedy := "send this one to another server, or " + w.leaveOutRemedy(o.table.Name)
+	err = w.turn.CheckOwnerIsGone(w.ctx, destination.Source{Name: o.owner, ID: o.ownerID}, len(writers) > 0, o.table.String(), remedy)
+	if err != nil || former.StoreID == 0 || former.StoreID == w.env.StoreID {
+		return err
+	}
+	return destination.Permanentf("%s belongs to the subscription %.128q of another TiKV cluster, which may still exist; "+
+		"if it is gone, run DELETE FROM fairfeed.parts WHERE subscription_id = %d at the replica and `resume`; otherwise %s", o.table, o.owner, o.ownerID, remedy)
 }
 
 // inherit takes a table from another subscription.
 func (w *writer) inherit(o occupant, source *fairfeedv1.Table, filled bool) error {
 	t := o.table
-	if err := w.checkOwnerIsGone(o); err != nil {
+	former, err := readProgress(w.conn, o.ownerID)
+	if err == nil {
+		err = w.checkOwnerIsGone(o, former, filled)
+	}
+	if err == nil && filled && w.adopts {
+		err = w.turn.CheckSkips(former.Skips)
+	}
+	if err != nil {
 		return err
 	}
 	switch {
@@ -144,9 +156,7 @@ func (w *writer) inherit(o occupant, source *fairfeedv1.Table, filled bool) erro
 	case o.ownerID > w.turn.ID: // or two would take it from each other for ever
 		return destination.Permanentf("%s belongs to a later subscription, which is or was named %.128q; %s", t.Name, o.owner, w.makeWayRemedy(t.Name))
 	case w.adopts && w.getsOnlyChanges(source):
-		switch former, err := readProgress(w.conn, o.ownerID); {
-		case err != nil:
-			return err
+		switch {
 		case !slices.Equal(t.PhysicalIDs, schema.PhysicalIDs(source)):
 			return w.needsSnapshot(t, "holds the rows of another table or other partitions than the source now has")
 		case former.parts > 0 && !former.hadWhole(t, filled):

@@ -106,7 +106,7 @@ func (p *part) mayLoad(w *work) bool {
 }
 
 func (p *part) applyAlone(w *work) error {
-	return p.explainWrite(w.Table, cmp.Or(p.begin(), p.applyTo(w)))
+	return p.explainWrite(w.Table, cmp.Or(p.begin(), w.divideAt(p.applyTo(w))))
 }
 
 func (p *part) applyTo(w *work) error {
@@ -152,7 +152,7 @@ func (p *part) upsert(w *work, puts []put) error {
 			err = p.write(w, piece, Upsert)
 		}
 		if faultOf(err) != InRow {
-			return err
+			return w.divideAt(err)
 		}
 		if !examined {
 			piece, examined = puts, true

@@ -26,7 +26,9 @@ type audit struct {
 	RestFrom  time.Time `json:",omitzero"`
 	RestBytes uint64    `json:",omitempty"`
 	// Again says that the last slice is to be compared once more, which the pace allows for only afterwards.
+	// It then has no more than its SliceRows, or a difference beyond its end would pass for one that was not mended.
 	Again                bool   `json:",omitempty"`
+	SliceRows            int    `json:",omitempty"`
 	ProvedTS, MendedRows uint64 `json:",omitempty"`
 
 	// LastID is that of the pass's last table. It is 0 between passes, like the four fields that follow it.
@@ -136,6 +138,7 @@ func (w *writer) takeReport(r report, verifying bool) keys.Set {
 		w.giveUpMending(r.passed.table.ID)
 		return nil
 	}
+	a.SliceRows = r.rows
 	if a.RestBytes += uint64(len(r.pieces)) * tableRows * leastRowBytes; a.LastID == 0 {
 		a.Began, a.LastID, a.PassTS = time.Now(), r.lastID, r.progress.Watermark
 	}

@@ -111,6 +111,9 @@ func (w *writer) Audit(ctx context.Context, compare destination.CompareSlice) {
 
 func (a *auditor) auditSlice(ctx context.Context, at audit) error {
 	r := report{answer: make(chan keys.Set, 1)}
+	if at.Again && at.SliceRows > 0 {
+		a.rows = min(a.rows, at.SliceRows)
+	}
 	var err error
 	r.Comparison, err = a.compare(ctx, func(ctx context.Context) (destination.Slice, error) {
 		a.desk.mu.Lock()

@@ -48,6 +48,8 @@ type Conn interface {
 	// Mark sets a table's comment, and any trigger for TakeDeletes. It commits by itself, leaves out what
 	// the server will not allow, and gives up after a moment if the table is locked.
 	Mark(name Name, comment string) (locked bool, _ error)
+	// References returns the foreign keys that the server enforces on the sink, each as a table and the one that it refers to.
+	References() ([][2]Name, error)
 	// CheckCascades fails if what the transaction has written to these tables may have changed others.
 	CheckCascades([]Name) error
 }

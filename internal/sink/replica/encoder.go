@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -52,13 +53,30 @@ func newEncoder(d Dialect, source *fairfeedv1.Table, t *Table) (*encoder, error)
 		}
 		// A clustered key can change too, to one that its collation finds equal.
 		e.constrained = e.constrained || !index.Primary || source.Handle == fairfeedv1.Table_ROW_ID
-		if e.isPlain(index) {
-			e.contested = append(e.contested, e.places(t.columnsOf(index))...)
-		} else {
-			e.contested = append(e.contested, e.written...)
+		for _, part := range index.Parts {
+			e.contested = append(e.contested, e.inputs(part)...)
 		}
 	}
 	return e, err
+}
+
+// inputs returns at least the places of the columns from which the server derives a part of an index.
+func (e *encoder) inputs(part IndexPart) []int {
+	c := e.Column(part.Column)
+	if part.Expression == "" && c.Generated == "" {
+		return e.places([]Column{c})
+	}
+	computed := strings.ToLower(part.Expression + c.Generated)
+	var read []Column
+	for found := -1; found < len(read); { // A generated column may read others.
+		found = len(read)
+		for _, other := range e.Columns {
+			if !slices.Contains(read, other) && strings.Contains(computed, strings.ToLower(e.dialect.Quote(other.Name))) {
+				read, computed = append(read, other), computed+strings.ToLower(other.Generated)
+			}
+		}
+	}
+	return slices.DeleteFunc(e.places(read), func(place int) bool { return place < 0 })
 }
 
 // places has -1 for a column that rows lack.

@@ -19,9 +19,19 @@ import (
 // Where the server has triggers for statements, marking also installs one that notes what others delete.
 
 const (
-	// markingTime bounds what marking adds to a flush. A table that is locked puts it off for markingPause.
-	markingTime, markingPause = 500 * time.Millisecond, time.Minute
+	// markingTime bounds what comments add to a flush.
+	markingTime = 500 * time.Millisecond
+	// A table that is locked is tried again after one of these. The shorter is for one that lacks its trigger.
+	commentPause, triggerPause = time.Minute, 2 * time.Second
 )
+
+// unmarked is what an owned table may lack.
+type unmarked struct {
+	// after is the time of the next try.
+	after time.Time
+	// unwatched says that it may lack its trigger, so that others' deletes would go unnoticed. Readers get no watermark meanwhile.
+	unwatched bool
+}
 
 var anyMark = regexp.MustCompile(`\s*\[kept by fairfeed \d+ [0-9a-f]{8}\]`)
 
@@ -47,12 +57,13 @@ func (w *writer) marked(comment string, name Name) string {
 func (w *writer) loadMarks() error {
 	rows, err := Query(w.conn, w.conn.Comments(fmt.Sprintf("table_comment LIKE '%%[kept by fairfeed %d %%'", w.turn.ID)))
 	for _, t := range w.owned {
-		w.unmarked[t.Name] = true
+		w.noteUnmarked(t.Name)
 	}
 	for _, r := range rows {
-		switch name := (Name{r[0], r[1]}); {
+		name := Name{r[0], r[1]}
+		switch _, owned := w.unmarked[name]; {
 		case !strings.Contains(r[2], w.markOf(name)):
-		case !w.unmarked[name]:
+		case !owned:
 			w.leftovers[name] = true
 		case r[3] == "1":
 			delete(w.unmarked, name)
@@ -61,24 +72,55 @@ func (w *writer) loadMarks() error {
 	return err
 }
 
-// markTables follows a commit. The sink goes on without a mark that it may not set, as on an adopted table that is not its user's.
-func (w *writer) markTables() error {
-	if time.Now().Before(w.markAfter) {
-		return nil
+func (w *writer) noteUnmarked(name Name) {
+	w.unmarked[name] = unmarked{unwatched: w.conn.TakeDeletes(w.turn.ID) != ""}
+}
+
+// unwatched returns a table that lacks its trigger, if any does.
+func (w *writer) unwatched() (_ Name, found bool) {
+	for name, m := range w.unmarked {
+		if m.unwatched {
+			return name, true
+		}
 	}
+	return Name{}, false
+}
+
+// watchTables comes before a window's rows, so that a table has its trigger before it has those.
+func (w *writer) watchTables() error {
+	for _, m := range w.unmarked {
+		if m.unwatched && time.Now().After(m.after) {
+			if err := w.lead.commit(w.progress, 0); err != nil {
+				return err
+			}
+			return w.markTables(0)
+		}
+	}
+	return nil
+}
+
+// markTables spends so long on the tables that lack only a comment. Nothing may be uncommitted.
+// The sink goes on without a mark that it may not set, as on an adopted table that is not its user's.
+func (w *writer) markTables(forComments time.Duration) error {
 	began := time.Now()
-	for name := range w.unmarked {
+	for name, m := range w.unmarked {
+		if began.Before(m.after) || !m.unwatched && time.Since(began) >= forComments {
+			continue
+		}
 		rows, err := Query(w.conn, w.conn.Comments(name.Condition(w.conn)))
 		var locked bool
 		if len(rows) > 0 && (!strings.Contains(rows[0][2], w.markOf(name)) || rows[0][3] != "1") {
 			locked, err = w.conn.Mark(name, w.marked(rows[0][2], name))
 		}
-		if err != nil || locked {
-			w.markAfter = time.Now().Add(markingPause)
+		switch {
+		case err != nil:
 			return err
-		}
-		if delete(w.unmarked, name); time.Since(began) > markingTime {
-			break
+		case !locked:
+			delete(w.unmarked, name)
+		case rows[0][3] == "1":
+			w.unmarked[name] = unmarked{after: time.Now().Add(commentPause)}
+		default:
+			w.unmarked[name] = unmarked{after: time.Now().Add(triggerPause), unwatched: true}
 		}
 	}
 	return nil

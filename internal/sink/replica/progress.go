@@ -143,17 +143,18 @@ type progress struct {
 	Spent   map[int64][]string `json:",omitempty"`
 	// RewoundTS, unless 0, is where a seek has taken the tables back to, although Position is still the one from before it.
 	RewoundTS uint64 `json:",omitempty"`
-	// RestoredTS, unless 0, is how far the sink had come when this progress was restored. It stays until the stream reaches AheadTS.
+	// RestoredTS, unless 0, is how far the sink had come when this progress was restored. It stays until the stream reaches AheadTS, and the leftovers are gone.
 	RestoredTS uint64 `json:",omitempty"`
-	// Doubted has those of Lacking for which the sink has yet to ask.
+	// Doubted has those of Lacking for which the sink asks, until their clear comes.
 	Doubted idSet `json:",omitempty"`
 	// Waiting says that fairfeed.waiting_rows may have some.
 	Waiting bool `json:",omitempty"`
 	// Doubts counts the times that the writer has added to Lacking. A comparison from before the last cannot disprove it.
 	Doubts uint64 `json:",omitempty"`
 	Audit  audit
-	// Skips has the words of an archive's.
-	Skips []string `json:",omitempty"`
+	// StoreID is the cluster id of the source's store, and Skips has the words of an archive's.
+	StoreID uint64   `json:",omitempty"`
+	Skips   []string `json:",omitempty"`
 
 	// parts counts the rows that there were.
 	parts int
@@ -238,7 +239,7 @@ func (w *writer) claim() error {
 	if err != nil {
 		return err
 	}
-	if w.progress.Skips = w.turn.Skips.Words(); w.progress.Step == 0 {
+	if w.progress.StoreID, w.progress.Skips = w.env.StoreID, w.turn.Skips.Words(); w.progress.Step == 0 {
 		w.progress.Step = max(w.turn.Ceiling, 1)
 	}
 	w.found, w.storedStep = w.progress, w.progress.Step

@@ -34,7 +34,7 @@ func (w *writer) proof() destination.Proof {
 		add(1, lack.Error())
 	}
 	if t, column := firstOwned(w, w.uncomputed); t != nil {
-		add(len(w.uncomputed), fmt.Sprintf("%s lacks the virtual column %s, which MariaDB would compute in another way; "+
+		add(len(w.uncomputed), fmt.Sprintf("%s lacks the virtual column %s, which the server would compute in another way; "+
 			"make it STORED at the source, or leave it out with `fairfeed subscription change %s --columns`", t.Name, column, w.turn.Name))
 	}
 	return destination.Proof{Lacks: strings.Join(lacks, "; "), ProvedTS: a.ProvedTS, MendedRows: a.MendedRows, Activity: w.auditActivity()}

@@ -29,6 +29,9 @@ func (w *writer) noteRestore(ts uint64) {
 	if p.Step = max(p.Step, w.turn.Ceiling); p.Position != nil && reached != 0 {
 		p.RestoredTS, p.AheadTS = max(p.RestoredTS, reached), max(p.AheadTS, reached, min(tso.Add(reached, unacknowledgedTime), tso.FromTime(time.Now())))
 	}
+	if p.RestoredTS == 0 { // Somebody has kept such a table, and given it its name back.
+		clear(w.leftovers)
+	}
 }
 
 func (w *writer) countStep() { w.progress.Step = max(w.progress.Step+1, w.schemaTS) }
@@ -89,7 +92,7 @@ func (w *writer) rekey(due []int64) error {
 // had prepared. So is one that has the sink's mark, though a seek has gone past its creation.
 func (w *writer) vacate(name Name, takesEmpty bool) (occupant, error) {
 	o, err := w.occupantOf(name)
-	if err != nil || !o.exists || o.table != nil || w.schemaTS > w.progress.RestoredTS && !w.isLeftover(name) {
+	if err != nil || !o.exists || o.table != nil || w.schemaTS > w.progress.RestoredTS && !w.leftovers[name] {
 		return o, err
 	}
 	if takesEmpty {
@@ -99,8 +102,6 @@ func (w *writer) vacate(name Name, takesEmpty bool) (occupant, error) {
 	}
 	return occupant{}, w.moveAside(name)
 }
-
-func (w *writer) isLeftover(name Name) bool { return w.leftovers[name] && w.progress.RestoredTS != 0 }
 
 // moveAside does not drop a leftover, whose rows may be the only copy.
 func (w *writer) moveAside(name Name) error {

@@ -24,6 +24,8 @@ type sending struct {
 	// replays says that the server may have later rows than these, and waited that these can wait no longer.
 	replays, waited bool
 	shares          bool
+	// divisible says that a shorter window could avoid a refusal.
+	divisible bool
 }
 
 // unit is the work of one request, for some tables.
@@ -48,8 +50,7 @@ type sender struct {
 	before, after decoded
 }
 
-// send returns once the parts have written the window.
-func (w *writer) send(v *window, how sending) error {
+func (w *writer) newSender(v *window, how sending) *sender {
 	s := &sender{writer: w, sending: how, most: unitBytes, anyPart: &unit{}}
 	for _, p := range w.parts {
 		s.own = append(s.own, &unit{part: p})
@@ -59,6 +60,11 @@ func (w *writer) send(v *window, how sending) error {
 	} else {
 		s.own, s.anyPart = s.own[:1], s.own[0]
 	}
+	return s
+}
+
+// send returns once the parts have written the window.
+func (w *writer) send(v *window, how sending) error {
 	var encoders []*encoder
 	for _, id := range v.piles.IDs() {
 		e, err := w.encoderOf(id)
@@ -67,11 +73,21 @@ func (w *writer) send(v *window, how sending) error {
 		}
 		encoders = append(encoders, e)
 	}
-	err := w.look(encoders)
+	related, err := w.parentsFirst(encoders)
+	if err != nil {
+		return err
+	}
+	how.shares, how.divisible = how.shares && len(related) == 0, v.cuts > 0 && !v.scanned && !how.waited
+	s := w.newSender(v, how)
+	if err = w.look(encoders); err == nil {
+		err = s.sendRelated(v, related)
+	}
 	for i := 0; i < len(encoders) && err == nil; i++ {
-		pile := v.piles.Take(encoders[i].ID)
-		err = s.sendTable(encoders[i], pile, s.own[i%len(s.own)], v.changed[pile.ID])
-		pile.Release()
+		if !slices.Contains(related, encoders[i]) {
+			pile := v.piles.Take(encoders[i].ID)
+			err = s.sendTable(encoders[i], pile, s.own[i%len(s.own)], v.changed[pile.ID], func() error { return nil })
+			pile.Release()
+		}
 	}
 	for _, u := range append(s.own, s.anyPart) {
 		if err == nil {
@@ -85,8 +101,8 @@ func (w *writer) send(v *window, how sending) error {
 	return context.Cause(w.ctx)
 }
 
-// sendTable gives own the rows that must stay together.
-func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed bool) error {
+// sendTable gives own the rows that must stay together. It calls between after the deletes, and before the other rows.
+func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed bool, between func() error) error {
 	anyPart, finder := s.anyPart, newSampleFinder(s.conn, e, s.written[e.Table])
 	switch {
 	case s.progress.Stale[e.Serial]: // The marks are in the lead's transaction.
@@ -95,10 +111,16 @@ func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed boo
 		anyPart = own
 	}
 	if !changed { // A snapshot's rows come in long runs, and replace none of their own.
+		if err := between(); err != nil {
+			return err
+		}
 		return pile.Each(func(c *change.Change, _ int) error { return s.sendRow(e, c, finder, anyPart, false) })
 	}
 	changes, repeated := pile.ByKey(s.turn.Disk), false
 	moves, err := s.sendDeletes(e, changes, finder, own, anyPart)
+	if err == nil {
+		err = between()
+	}
 	if err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func (w *writer) record(it intent) error {
 		delete(w.unmarked, name)
 	}
 	for _, t := range it.Added {
-		w.unmarked[t.Name] = true
+		w.noteUnmarked(t.Name)
 		delete(w.leftovers, t.Name)
 	}
 	if err := w.lead.exec(w.recording(it)...); err != nil {

@@ -23,19 +23,35 @@ var (
 	testsText = strings.Fields("in between like regexp rlike is not = < > + - * / % & | ^ div mod")
 	// These settle the collation, whatever the columns have.
 	overrules = strings.Fields("collate binary")
+	// The result of these functions gives way to any column. Only the first are known to compare their arguments as operators do.
+	comparesAlike = strings.Fields("strcmp md5 sha sha1 sha2 crc32 hex length char_length character_length octet_length bit_length ascii ord")
+	findsText     = strings.Fields("field locate instr position find_in_set regexp_like regexp_instr")
 )
 
 // WithSourceCollations returns an expression in which columns give way as they do at the source.
 // yield returns what must follow a column for it to take the collation of another, whose character set is wider there.
 func WithSourceCollations(source *fairfeedv1.Table, text string, yield func(c, to *fairfeedv1.Column) string) string {
-	m := &mixer{reader: reader{table: source}, text: text, places: tokens.FindAllStringIndex(text, -1), winners: map[int]*fairfeedv1.Column{}}
-	m.readUntil()
+	m := mix(source, text, func(*fairfeedv1.Column) bool { return false })
 	for i := len(m.places) - 1; i >= 0; i-- {
 		if winner, end := m.winners[i], m.places[i][1]; winner != nil {
 			text = text[:end] + yield(m.columnAt(i), winner) + text[end:]
 		}
 	}
 	return text
+}
+
+// MayCompareOtherwise reports whether a widened column meets another text in a form for which WithSourceCollations knows no rule.
+func MayCompareOtherwise(source *fairfeedv1.Table, text string, isWidened func(*fairfeedv1.Column) bool) bool {
+	return mix(source, text, isWidened).doubtful
+}
+
+func mix(source *fairfeedv1.Table, text string, isWidened func(*fairfeedv1.Column) bool) *mixer {
+	m := &mixer{
+		reader: reader{table: source}, text: text, places: tokens.FindAllStringIndex(text, -1),
+		winners: map[int]*fairfeedv1.Column{}, isWidened: isWidened, unknown: map[int]bool{},
+	}
+	m.readUntil()
+	return m
 }
 
 // mixer reads an expression once. A value stands for the numbers of the tokens from which it has its collation.
@@ -46,6 +62,15 @@ type mixer struct {
 	next   int
 	// winners has the column to which each name gives way.
 	winners map[int]*fairfeedv1.Column
+
+	isWidened func(*fairfeedv1.Column) bool
+	// unknown has the calls whose result has some collation, and says whether each has read a widened column.
+	unknown  map[int]bool
+	doubtful bool
+}
+
+func (m *mixer) hasWidened(operands []int) bool {
+	return slices.ContainsFunc(operands, func(i int) bool { return m.unknown[i] || m.columnAt(i) != nil && m.isWidened(m.columnAt(i)) })
 }
 
 func (m *mixer) token(i int) string {
@@ -100,6 +125,7 @@ var identifier = regexp.MustCompile(`^[a-z]\w*$`)
 
 // readArguments takes the token before the parenthesis, which is a function's name unless it is an operator or a keyword.
 func (m *mixer) readArguments(before string) (value []int) {
+	call := m.next - 2
 	if before == "if" {
 		m.readUntil(",")
 	}
@@ -108,7 +134,25 @@ func (m *mixer) readArguments(before string) (value []int) {
 	}
 	isCall := identifier.MatchString(before) && !slices.Contains(slices.Concat(logic, testsText, overrules, []string{"case", "when", "then", "else", "from"}), before)
 	toBytes := before == "cast" && m.token(m.next-2) == "binary"
-	return m.result(value, !isCall || toBytes || before == "if" || slices.Contains(keepsCollation, before))
+	if !isCall || toBytes || before == "if" || slices.Contains(keepsCollation, before) {
+		return m.result(value, true)
+	}
+	if m.meet(value); slices.Contains(comparesAlike, before) || strings.HasPrefix(before, "json_") {
+		return nil
+	}
+	m.doubtful = m.doubtful || len(value) > 1 && m.hasWidened(value)
+	isText := len(value) > 0 && !slices.Contains(findsText, before)
+	if before == "cast" || before == "convert" {
+		isText = false
+		for i := call; i < m.next; i++ {
+			isText = isText || slices.Contains([]string{"char", "nchar", "using"}, m.token(i))
+		}
+	}
+	if !isText {
+		return nil
+	}
+	m.unknown[call] = m.hasWidened(value)
+	return []int{call}
 }
 
 func (m *mixer) readCase() (value []int) {
@@ -136,6 +180,8 @@ func (m *mixer) meet(operands []int) {
 	var winner *fairfeedv1.Column
 	width := func(c *fairfeedv1.Column) int { return slices.Index(narrowest, c.Charset) }
 	for _, i := range operands {
+		_, unknown := m.unknown[i]
+		m.doubtful = m.doubtful || unknown && len(operands) > 1 && m.hasWidened(operands)
 		delete(m.winners, i)
 	}
 	for _, i := range operands {
