@@ -89,6 +89,9 @@ func (p page) verification(v *fairfeedv1.Verification) {
 		verdict = "differs from the store in these rows"
 	}
 	p.linef("As of %s the copy %s: %s.", notation.Timestamp(v.Watermark), verdict, rowCounts(v))
+	for _, unchecked := range v.Unchecked {
+		p.linef("Not checked: %s.", notation.Message(unchecked))
+	}
 	p.lacks(v.Lacks, v.LackCount)
 }
 

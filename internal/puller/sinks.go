@@ -117,6 +117,7 @@ func (c sinkCatalog) TakeOver(ctx context.Context, s sink.Sink, part int) (sink.
 		Part: part, Session: sub.Parts[part].Session, Generation: sub.Generation, Epoch: sub.Epoch, Edition: sub.Edition, Division: sub.Division,
 		AckedTS: c.Progress(sub)[part].TS, Dues: dues,
 		Resumes: sub.Resumes, ImportUndid: sub.ImportUndid, ImportedAfter: sub.ImportedAfter, Identity: identityOf(sub), Passed: sub.PassedKeys(),
+		LeftOut: sub.LeftOut(),
 	}, nil
 }
 
@@ -221,6 +222,10 @@ func (c sinkCatalog) NoteLacks(ctx context.Context, s sink.Sink, part int, sessi
 		return nil
 	}
 	return c.SinkState.NoteSinkLacks(ctx, s.Name, lacks, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
+}
+
+func (c sinkCatalog) NoteLeftOut(ctx context.Context, s sink.Sink, part int, session uint64, add, remove keys.Set) (keys.Set, error) {
+	return c.SinkState.NoteLeftOut(ctx, s.Name, add, remove, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
 func (c sinkCatalog) Confirm(ctx context.Context, s sink.Sink, part int, session uint64) error {

@@ -18,11 +18,11 @@ const storePatience = time.Second
 
 // startAudit does nothing unless the writer has an audit.
 func (d *delivery) startAudit(ctx context.Context, writer destination.Writer) (stop func()) {
+	d.noteProof(writer)
 	audited, ok := writer.(destination.Audited)
 	if !ok {
 		return func() {}
 	}
-	d.noteProof(writer)
 	ctx, cancel := context.WithCancel(ctx)
 	var auditing sync.WaitGroup
 	auditing.Go(func() { audited.Audit(ctx, d.compareSlice) })
@@ -53,11 +53,11 @@ func (d *delivery) compareSlice(ctx context.Context, freeze func(context.Context
 
 // noteProof keeps what the writer knows of its copy in the status, which outlasts the attempt.
 func (d *delivery) noteProof(writer destination.Writer) {
-	audited, ok := writer.(destination.Audited)
+	proving, ok := writer.(destination.Proving)
 	if !ok {
 		return
 	}
-	proof := audited.Proof()
+	proof := proving.Proof()
 	proof.Lacks, proof.Activity = oneLine(proof.Lacks, maxErrorBytes), oneLine(proof.Activity, maxErrorBytes/4)
 	d.mu.Lock()
 	before := d.state.Proof
@@ -73,7 +73,7 @@ func (d *delivery) noteProof(writer destination.Writer) {
 
 // storeLacks is for after a flush, since a writer that has just been opened has yet to look at its columns.
 func (d *delivery) storeLacks(ctx context.Context, turn Turn, writer destination.Writer) {
-	if _, ok := writer.(destination.Audited); ok {
+	if _, ok := writer.(destination.Proving); ok {
 		ctx, cancel := context.WithTimeout(ctx, storePatience)
 		defer cancel()
 		_ = d.host.Catalog.NoteLacks(ctx, d.Sink, d.part, turn.Session, d.status().Proof.Lacks) // The next flush tries again.

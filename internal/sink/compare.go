@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -157,7 +158,10 @@ func (h *Host) withComparison(ctx context.Context, begin func(context.Context) (
 		return err
 	}
 	defer api.Close()
-	return run(ctx, verify.Config{API: api, Disk: h.Disk.Part(h.Disk.Limit() / 4)})
+	if err := run(ctx, verify.Config{API: api, Disk: h.Disk.Part(h.Disk.Limit() / 4)}); err != nil {
+		return cmp.Or(context.Cause(ctx), err) // A sink may have needed the memory back, and another process can then be asked.
+	}
+	return nil
 }
 
 func (h *Host) stopped(sink Sink) error {

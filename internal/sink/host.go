@@ -78,8 +78,10 @@ type Catalog interface {
 	// HasNoEmptyValues asks etcd whether the sink has been given every row, and found none with a value of no bytes. NoteEmptyValue says that it has.
 	HasNoEmptyValues(ctx context.Context, sink Sink) (bool, error)
 	NoteEmptyValue(ctx context.Context, sink Sink) error
-	// NoteLacks stores what a replica lacks, for statuses while no process runs it. It asks etcd only if that is news.
+	// NoteLacks stores what a destination.Proving lacks, for statuses while no process runs it. It asks etcd only if that is news.
 	NoteLacks(ctx context.Context, sink Sink, part int, session uint64, lacks string) error
+	// NoteLeftOut edits the keys of the refused rows that the copy lacks, and returns a set that covers them.
+	NoteLeftOut(ctx context.Context, sink Sink, part int, session uint64, add, remove keys.Set) (keys.Set, error)
 	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan.
 	TakenUnscanned(ctx context.Context, sink Sink, part int) (keys.Set, error)
 }
@@ -106,6 +108,7 @@ type Turn struct {
 	// Identity is that of the destination, or zero if no writer has opened it.
 	Identity destination.Identity
 	Passed   []*fairfeedv1.PassedKey
+	LeftOut  keys.Set
 }
 
 // Config describes a process's Host.

@@ -45,6 +45,7 @@ type pump struct {
 	reachedTS uint64
 	rules     rules
 	scope     *scope
+	leftOut   *leftOut
 
 	// epoch is that of the rows being written. The writer's goroutines may read it.
 	epoch atomic.Uint64
@@ -119,6 +120,9 @@ func (p *pump) flush() error {
 		return err
 	}
 	if err := p.writer.Flush(p.checkpoint); err != nil {
+		return err
+	}
+	if err := p.leftOut.flushed(); err != nil {
 		return err
 	}
 	p.flushed(p.checkpoint, p.unflushed)
@@ -200,7 +204,7 @@ func (p *pump) change(changes []*fairfeedv1.TableChange, passes bool) error {
 }
 
 func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
-	if err := p.scope.readEtcd(); err != nil {
+	if err := cmp.Or(p.scope.readEtcd(), p.leftOut.clear(cleared)); err != nil {
 		return err
 	}
 	p.empty.scanMayBegin()
@@ -327,6 +331,7 @@ func (p *pump) write(changes iter.Seq[client.Change]) error {
 				continue
 			}
 			p.unflushed++
+			p.leftOut.write(&c)
 			if !yield(c) {
 				return
 			}

@@ -3,11 +3,15 @@ package sink
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // tables passes a stream's definitions on to its writer.
@@ -15,12 +19,15 @@ type tables struct {
 	writer         destination.TableWriter
 	previousValues bool
 	scope          *scope
+	leftOut        *leftOut
 	// barrier is nil unless schema changes must wait for acknowledgements.
 	barrier *barrier
 	// altered, unless nil, is told of each schema change and clear.
 	altered func(cleared bool)
 
 	tracker row.Tracker
+	// decoder is the last that the writer was given. Its goroutines may read it.
+	decoder atomic.Pointer[row.Tables]
 }
 
 func (d *delivery) newTables(ctx context.Context, traits destination.Traits, turn Turn, stream acker, writer destination.Writer) *tables {
@@ -73,24 +80,63 @@ func (t *tables) passes(changes []*fairfeedv1.TableChange) bool {
 }
 
 // change gives the writer a schema change. Unless that passes, all that precedes it must have been flushed.
-func (t *tables) change(schema destination.Schema, passes bool) error {
-	if t.tracker.Change(schema.Changes); !passes {
-		if err := t.barrier.awaitChange(schema.TS); err != nil {
+func (t *tables) change(s destination.Schema, passes bool) error {
+	if t.tracker.Change(s.Changes); !passes {
+		if err := t.barrier.awaitChange(s.TS); err != nil {
 			return err
 		}
 	}
 	if t.altered != nil {
 		t.altered(false)
 	}
-	return t.define(schema)
+	return t.define(s)
 }
 
-func (t *tables) define(schema destination.Schema) error {
+func (t *tables) define(s destination.Schema) error {
 	if err := t.scope.readCache(); err != nil {
 		return err
 	}
-	schema.Decoder, schema.Lead = t.tracker.Current(), t.barrier.leads()
-	return t.writer.Define(schema)
+	s.Decoder, s.Lead = t.tracker.Current(), t.barrier.leads()
+	t.decoder.Store(s.Decoder)
+	if err := t.writer.Define(s); err != nil || t.leftOut == nil {
+		return err
+	}
+	return t.leftOut.clear(keys.Share{Ranges: goneAt(s)})
+}
+
+// goneAt returns the keys whose rows a list or a schema change takes away.
+func goneAt(s destination.Schema) keys.Set {
+	var ids []int64
+	for _, c := range s.Changes {
+		ids = append(ids, schema.Emptied(c)...)
+	}
+	if s.Listed == nil {
+		return row.Ranges(ids)
+	}
+	for _, table := range s.Listed {
+		ids = append(ids, schema.PhysicalIDs(table)...)
+	}
+	return keys.Set{keys.Everything}.Subtract(row.Ranges(ids))
+}
+
+// visible returns c with only the columns that its table has. A row's bytes keep those that were dropped since it was written.
+func (t *tables) visible(c *change.Change) *change.Change {
+	if t == nil {
+		return c
+	}
+	id, _, _ := row.SplitKey(c.Key)
+	var ids []int64
+	for _, column := range t.decoder.Load().Table(id).GetColumns() {
+		ids = append(ids, column.Id)
+	}
+	slices.Sort(ids)
+	narrowed := *c
+	for _, value := range []*[]byte{&narrowed.Value, &narrowed.PreviousValue} {
+		if len(*value) > 0 {
+			*value, _ = row.AppendNarrowed(nil, *value, ids) // Nothing is left of one that cannot be read.
+		}
+	}
+	return &narrowed
 }
 
 // clear takes the ids of a whole batch's clears, and passes on those of one.

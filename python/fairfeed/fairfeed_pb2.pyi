@@ -389,7 +389,7 @@ class ExportedPart(_message.Message):
     def __init__(self, ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., checkpoint_ts: _Optional[int] = ..., unscanned: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., session: _Optional[int] = ..., snapshot_rows: _Optional[int] = ..., snapshot_bytes: _Optional[int] = ..., edition: _Optional[int] = ...) -> None: ...
 
 class ExportedSubscription(_message.Message):
-    __slots__ = ["allow_list", "base_edition", "changes_only_keys", "create_time", "created_digest", "created_priority", "created_scan_rows_per_second", "departure", "edits", "epoch", "forgotten_division", "former_defaults", "former_keys", "generation", "had_snapshot", "harmless_shard_ids", "has_strays", "hashed", "id", "last_shard_id", "left_topics", "lineage", "loss", "parts", "passed_keys", "paused", "position_key", "replayed_from_ts", "replayed_stamp", "restored_epoch", "rolling", "sink_identity", "sink_place", "sink_receipts", "skipped_rows", "snapshot", "snapshot_ts", "spec", "split_keys", "stamp", "start_ts", "takeovers", "terms_unix_ms", "unseen_rows", "update_unix_ms"]
+    __slots__ = ["allow_list", "base_edition", "changes_only_keys", "create_time", "created_digest", "created_priority", "created_scan_rows_per_second", "departure", "edits", "epoch", "forgotten_division", "former_defaults", "former_keys", "generation", "had_snapshot", "harmless_shard_ids", "has_strays", "hashed", "id", "last_shard_id", "left_out", "left_topics", "lineage", "loss", "parts", "passed_keys", "paused", "position_key", "replayed_from_ts", "replayed_stamp", "restored_epoch", "rolling", "sink_identity", "sink_place", "sink_receipts", "skipped_rows", "snapshot", "snapshot_ts", "spec", "split_keys", "stamp", "start_ts", "takeovers", "terms_unix_ms", "unseen_rows", "update_unix_ms"]
     ALLOW_LIST_FIELD_NUMBER: _ClassVar[int]
     BASE_EDITION_FIELD_NUMBER: _ClassVar[int]
     CHANGES_ONLY_KEYS_FIELD_NUMBER: _ClassVar[int]
@@ -410,6 +410,7 @@ class ExportedSubscription(_message.Message):
     HAS_STRAYS_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LAST_SHARD_ID_FIELD_NUMBER: _ClassVar[int]
+    LEFT_OUT_FIELD_NUMBER: _ClassVar[int]
     LEFT_TOPICS_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     LOSS_FIELD_NUMBER: _ClassVar[int]
@@ -455,6 +456,7 @@ class ExportedSubscription(_message.Message):
     hashed: bool
     id: int
     last_shard_id: int
+    left_out: _containers.RepeatedCompositeFieldContainer[KeyRange]
     left_topics: _containers.RepeatedCompositeFieldContainer[SinkIdentity]
     lineage: bytes
     loss: str
@@ -480,7 +482,7 @@ class ExportedSubscription(_message.Message):
     terms_unix_ms: int
     unseen_rows: UnseenRows
     update_unix_ms: int
-    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., id: _Optional[int] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., paused: bool = ..., parts: _Optional[_Iterable[_Union[ExportedPart, _Mapping]]] = ..., snapshot: bool = ..., rolling: bool = ..., loss: _Optional[str] = ..., hashed: bool = ..., base_edition: _Optional[int] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., created_digest: _Optional[bytes] = ..., forgotten_division: _Optional[int] = ..., sink_identity: _Optional[_Union[SinkIdentity, _Mapping]] = ..., has_strays: bool = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., left_topics: _Optional[_Iterable[_Union[SinkIdentity, _Mapping]]] = ..., epoch: _Optional[int] = ..., had_snapshot: bool = ..., snapshot_ts: _Optional[int] = ..., skipped_rows: bool = ..., former_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., changes_only_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., created_scan_rows_per_second: _Optional[int] = ..., created_priority: _Optional[_Union[SubscriptionSpec.Priority, str]] = ..., update_unix_ms: _Optional[int] = ..., terms_unix_ms: _Optional[int] = ..., former_defaults: bool = ..., restored_epoch: _Optional[int] = ..., stamp: _Optional[int] = ..., sink_place: _Optional[str] = ..., replayed_stamp: _Optional[int] = ..., replayed_from_ts: _Optional[int] = ..., takeovers: _Optional[bytes] = ..., last_shard_id: _Optional[int] = ..., harmless_shard_ids: _Optional[_Iterable[int]] = ..., split_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lineage: _Optional[bytes] = ..., allow_list: _Optional[bytes] = ..., position_key: _Optional[bytes] = ..., departure: _Optional[bytes] = ..., unseen_rows: _Optional[_Union[UnseenRows, str]] = ..., sink_receipts: _Optional[_Union[SinkReceipts, _Mapping]] = ...) -> None: ...
+    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., id: _Optional[int] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., paused: bool = ..., parts: _Optional[_Iterable[_Union[ExportedPart, _Mapping]]] = ..., snapshot: bool = ..., rolling: bool = ..., loss: _Optional[str] = ..., hashed: bool = ..., base_edition: _Optional[int] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., created_digest: _Optional[bytes] = ..., forgotten_division: _Optional[int] = ..., sink_identity: _Optional[_Union[SinkIdentity, _Mapping]] = ..., has_strays: bool = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., left_out: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., left_topics: _Optional[_Iterable[_Union[SinkIdentity, _Mapping]]] = ..., epoch: _Optional[int] = ..., had_snapshot: bool = ..., snapshot_ts: _Optional[int] = ..., skipped_rows: bool = ..., former_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., changes_only_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., created_scan_rows_per_second: _Optional[int] = ..., created_priority: _Optional[_Union[SubscriptionSpec.Priority, str]] = ..., update_unix_ms: _Optional[int] = ..., terms_unix_ms: _Optional[int] = ..., former_defaults: bool = ..., restored_epoch: _Optional[int] = ..., stamp: _Optional[int] = ..., sink_place: _Optional[str] = ..., replayed_stamp: _Optional[int] = ..., replayed_from_ts: _Optional[int] = ..., takeovers: _Optional[bytes] = ..., last_shard_id: _Optional[int] = ..., harmless_shard_ids: _Optional[_Iterable[int]] = ..., split_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lineage: _Optional[bytes] = ..., allow_list: _Optional[bytes] = ..., position_key: _Optional[bytes] = ..., departure: _Optional[bytes] = ..., unseen_rows: _Optional[_Union[UnseenRows, str]] = ..., sink_receipts: _Optional[_Union[SinkReceipts, _Mapping]] = ...) -> None: ...
 
 class FormerDivision(_message.Message):
     __slots__ = ["acknowledged", "division", "parts", "unscanned"]
@@ -1400,7 +1402,7 @@ class Value(_message.Message):
     def __init__(self, int: _Optional[int] = ..., uint: _Optional[int] = ..., float: _Optional[float] = ..., double: _Optional[float] = ..., text: _Optional[str] = ..., binary: _Optional[bytes] = ...) -> None: ...
 
 class Verification(_message.Message):
-    __slots__ = ["activity", "copy_rows", "differences", "done", "equal", "lack_count", "lacks", "more_differences", "repaired", "rescan", "store_rows", "watermark"]
+    __slots__ = ["activity", "copy_rows", "differences", "done", "equal", "lack_count", "lacks", "more_differences", "repaired", "rescan", "store_rows", "unchecked", "watermark"]
     ACTIVITY_FIELD_NUMBER: _ClassVar[int]
     COPY_ROWS_FIELD_NUMBER: _ClassVar[int]
     DIFFERENCES_FIELD_NUMBER: _ClassVar[int]
@@ -1412,6 +1414,7 @@ class Verification(_message.Message):
     REPAIRED_FIELD_NUMBER: _ClassVar[int]
     RESCAN_FIELD_NUMBER: _ClassVar[int]
     STORE_ROWS_FIELD_NUMBER: _ClassVar[int]
+    UNCHECKED_FIELD_NUMBER: _ClassVar[int]
     WATERMARK_FIELD_NUMBER: _ClassVar[int]
     activity: str
     copy_rows: int
@@ -1424,8 +1427,9 @@ class Verification(_message.Message):
     repaired: _containers.RepeatedCompositeFieldContainer[Difference]
     rescan: _containers.RepeatedCompositeFieldContainer[KeyRange]
     store_rows: int
+    unchecked: _containers.RepeatedScalarFieldContainer[str]
     watermark: int
-    def __init__(self, activity: _Optional[str] = ..., watermark: _Optional[int] = ..., store_rows: _Optional[int] = ..., copy_rows: _Optional[int] = ..., done: bool = ..., equal: bool = ..., differences: _Optional[_Iterable[_Union[Difference, _Mapping]]] = ..., more_differences: bool = ..., repaired: _Optional[_Iterable[_Union[Difference, _Mapping]]] = ..., rescan: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ...) -> None: ...
+    def __init__(self, activity: _Optional[str] = ..., watermark: _Optional[int] = ..., store_rows: _Optional[int] = ..., copy_rows: _Optional[int] = ..., done: bool = ..., equal: bool = ..., differences: _Optional[_Iterable[_Union[Difference, _Mapping]]] = ..., more_differences: bool = ..., repaired: _Optional[_Iterable[_Union[Difference, _Mapping]]] = ..., rescan: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ..., unchecked: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class VerifySubscriptionRequest(_message.Message):
     __slots__ = ["name", "repair"]

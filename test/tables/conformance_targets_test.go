@@ -230,6 +230,14 @@ func folder(r *trial) sinkTarget {
 		uri:       "file:" + r.database + "?" + quick,
 		watermark: f.watermark,
 		rows:      func() []string { return f.replay(r.t).lines("") },
+		history: func() (counts []int) {
+			f.replayEach(r.t, func(m tableMarker, c *jsonCopy) {
+				if m.Watermark != 0 {
+					counts = append(counts, countA(c.lines("")))
+				}
+			})
+			return counts
+		},
 		backUp: func() func() {
 			saved := r.t.TempDir()
 			check(r.t, os.CopyFS(saved, os.DirFS(string(f))))
@@ -253,7 +261,7 @@ func kafkaTopics(t *testing.T) func(*trial) sinkTarget {
 				return nil, errTripped, r.meet([]byte(kmsg.NameForKey(request.Key())), nil) != passes
 			})
 		}
-		return sinkTarget{
+		to := sinkTarget{
 			uri: strings.Trim(b.uri(r.database+".{table}?max-message-bytes=4KiB"), "'"), parts: 2, refuses: true,
 			watermark: func() uint64 {
 				if sub := r.describe(); sub.State.String() == "RUNNING" {
@@ -263,6 +271,32 @@ func kafkaTopics(t *testing.T) func(*trial) sinkTarget {
 			},
 			rows: func() []string { return canalCopy(r.t, b.records(r.t, r.database+".")) },
 		}
+		if r.chapter == "crowds" {
+			b.addWatermarks(r, &to)
+		}
+		return to
+	}
+}
+
+// addWatermarks sends all of a target's tables to one partition, among watermarks.
+func (b *brokers) addWatermarks(r *trial, to *sinkTarget) {
+	topic := r.database + ".all"
+	must(b.kafka.Admin.CreateTopic(r.t.Context(), 1, 1, nil, topic))
+	read := func(atWatermark func(before []kafkaRecord)) (rows []kafkaRecord) {
+		for _, record := range b.records(r.t, topic) {
+			if !strings.Contains(record.Payload, `"TIDB_WATERMARK"`) {
+				rows = append(rows, record)
+			} else {
+				atWatermark(rows)
+			}
+		}
+		return rows
+	}
+	to.uri, to.parts = strings.Trim(b.uri(topic+"?watermarks=true"), "'"), 1
+	to.rows = func() []string { return canalCopy(r.t, read(func([]kafkaRecord) {})) }
+	to.history = func() (counts []int) {
+		read(func(before []kafkaRecord) { counts = append(counts, countA(canalCopy(r.t, before))) })
+		return counts
 	}
 }
 

@@ -42,6 +42,8 @@ type sinkTarget struct {
 	rows      func() []string
 	// count is set if a reload must not empty a table. It counts the rows of table a.
 	count func() int
+	// history is set if readers can go back to each watermark. It counts the rows of table a at each.
+	history func() []int
 	// refuses says that it takes no note of refusedNote's length, and withholds that it then shows no later watermark.
 	refuses, withholds bool
 	// backUp is set if the destination holds the sink's progress.
@@ -66,15 +68,21 @@ type trial struct {
 var chapters = map[string]func(*trial){
 	"ddls": (*trial).playDDLs, "reloads": (*trial).playReloads, "seeks": (*trial).playSeeks, "imports": (*trial).playImports,
 	"crashes": (*trial).playCrashes, "late": (*trial).playLateWriters, "refusals": (*trial).playRefusals, "restores": (*trial).playRestores,
-	"archives": (*trial).playArchives, "purges": (*trial).playPurges,
+	"archives": (*trial).playArchives, "purges": (*trial).playPurges, "crowds": (*trial).playCrowds,
 }
 
 func TestEverySinkConforms(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "mysqld")
-	f, dir := startLab(t, "--set", "pullers.flags=[--sinks, none]").addFront(t), t.TempDir()
-	f.runSinksHere(t, dir)
+	start := func() *front { return startLab(t, "--set", "pullers.flags=[--sinks, none]").addFront(t) }
+	near, far, dir := start(), start(), t.TempDir()
+	near.runSinksHere(t, dir)
+	far.runSinksHere(t, dir, far.farEtcd(t)...)
 	play := func(t *testing.T, name, chapter string, open func(*trial) sinkTarget) []string {
+		f := near
+		if chapter == "crowds" {
+			f = far
+		}
 		r := &trial{refillCase: refillCase{topics{front: f}, f.createDatabase(t, name+"_"+chapter)}, tripwire: new(tripwire), dir: dir, chapter: chapter}
 		r.sinkTarget = open(r)
 		r.begin()
@@ -115,13 +123,13 @@ type sideBySide struct {
 
 func (s *sideBySide) run(name string, test func(*testing.T)) { s.Go(func() { s.t.Run(name, test) }) }
 
-func (f *front) runSinksHere(t *testing.T, dir string) {
+func (f *front) runSinksHere(t *testing.T, dir string, flags ...string) {
 	address, log := proc.NewAddress(), must(os.Create(filepath.Join(t.TempDir(), "log")))
 	args := []string{"serve", "--pd", f.pd, "--listen", address, "--sinks", "only", "--sink-dir", dir, "--data-dir", t.TempDir(), "--memory-limit", "16GiB",
 		"--sink-secrets", writeS3Secrets(t)}
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { cli.Run(ctx, args, nil, log, log) })
+	running.Go(func() { cli.Run(ctx, append(args, flags...), nil, log, log) })
 	t.Cleanup(func() {
 		stop()
 		running.Wait()
@@ -351,10 +359,12 @@ func (r *trial) playRefusals() {
 	}
 	r.ask("pass", "'"+key[1]+"'")
 	await(r.t, "the sink goes on", func() bool { return r.describe().CheckpointTs >= ts })
+	await(r.t, "the status lists the row", func() bool { return r.describe().LackCount > 0 })
 	if r.withholds && r.watermark() >= ts {
 		r.wrong = append(r.wrong, "the copy shows a watermark that covers a row which it has refused")
 	}
 	r.step("UPDATE a SET note = 'mended' WHERE id = 1")
+	await(r.t, "the status lists no row", func() bool { return r.describe().LackCount == 0 })
 }
 
 func (r *trial) playRestores() {

@@ -87,6 +87,11 @@ func eachLine[T any](f tableFolder, files []struct{ Path string }, take func(T))
 
 // replay reads one part's NDJSON in the order of its markers.
 func (f tableFolder) replay(t *testing.T) *jsonCopy {
+	return f.replayEach(t, func(tableMarker, *jsonCopy) {})
+}
+
+// replayEach shows the copy after each marker.
+func (f tableFolder) replayEach(t *testing.T, visit func(tableMarker, *jsonCopy)) *jsonCopy {
 	type definition struct {
 		ID      int64 `json:"id,string"`
 		Dropped bool
@@ -115,6 +120,7 @@ func (f tableFolder) replay(t *testing.T) *jsonCopy {
 			}
 		})
 		eachLine(f, m.Files, c.apply)
+		visit(m, c)
 	}
 	return c
 }

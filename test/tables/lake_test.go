@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -163,7 +165,19 @@ func (l lake) lines(database string) (lines []string) {
 const lakeOptions = "format=iceberg&flush-interval=200ms&compact-interval=1s&retain=1h"
 
 func (l lake) target(r *trial, uri string) sinkTarget {
-	return sinkTarget{uri: uri, watermark: func() uint64 { return l.watermark(r.database) }, rows: func() []string { return l.lines(r.database) }}
+	counts := map[int64]int{}
+	return sinkTarget{
+		uri: uri, watermark: func() uint64 { return l.watermark(r.database) }, rows: func() []string { return l.lines(r.database) },
+		history: func() []int {
+			all, _ := l.snapshots(r.database, "a")
+			for _, s := range all {
+				if _, isCounted := counts[s.ID]; !isCounted && s.Summary.Watermark != 0 {
+					counts[s.ID] = len(l.linesOf(r.database, "a", fmt.Sprint("VERSION AS OF ", s.ID)))
+				}
+			}
+			return slices.Collect(maps.Values(counts))
+		},
+	}
 }
 
 func lakeInFolder(t *testing.T) func(*trial) sinkTarget {

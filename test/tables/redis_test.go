@@ -20,12 +20,16 @@ func TestRedis(t *testing.T) {
 	testtool.Find(t, "mysqld")
 	secrets := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(secrets, "redis"), []byte("hunter2\n"), 0o600))
-	f := startLab(t, "--set", fmt.Sprintf("pullers.flags=[--sink-secrets, %q]", secrets)).addFront(t)
+	f := startLab(t, "--set", fmt.Sprintf("pullers.flags=[--sink-secrets, %q, --sink-dir, %q, --memory-limit, 8GiB]", secrets, t.TempDir())).addFront(t)
 	each := sideBySide{t: t}
 	defer each.Wait()
 	for name, play := range map[string]func(redisCase){
 		"invalidates": redisCase.invalidate, "outage": redisCase.outlastAnOutage, "owners": redisCase.keepOneOwner,
 		"settings": redisCase.refuseSettings, "withholds": redisCase.withholdAtOnce, "verified": redisCase.verifyAndRepair,
+		"back": redisCase.goBackUnseen, "namesake": redisCase.shareANameWithAnotherStore, "deletes": redisCase.keepDeletesBehindAnOpenTransaction,
+		"ahead": redisCase.sendARowAheadOfItsRename, "rekeyed": redisCase.replaceAKey, "widened": redisCase.widenOneTableAndNarrowAnother,
+		"passed": redisCase.sweepWhereChangesHavePassedBy, "crammed": redisCase.invalidateWhileFull, "respelled": redisCase.spellThePatternOtherwise,
+		"refusals": redisCase.mendManyRefusedRows, "large": redisCase.verifyLargeRowsAfterDDLs, "archived": redisCase.stayAnArchive,
 		"encrypted": func(c redisCase) { c.speakTLS(secrets) },
 	} {
 		each.run(name, func(t *testing.T) {

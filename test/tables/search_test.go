@@ -170,15 +170,23 @@ func TestOpenSearch(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "mysqld")
 	s, dir := startSearch(t), t.TempDir()
-	f := startLab(t, "--set", fmt.Sprintf("pullers.flags=[--sink-dir, %q]", dir)).addFront(t)
+	f := startLab(t, "--set", fmt.Sprintf("pullers.flags=[--sink-dir, %q, --memory-limit, 8GiB]", dir)).addFront(t)
 	each := sideBySide{t: t}
-	defer each.Wait()
+	run := func(name string, play func(searchCase)) {
+		each.run(name, func(t *testing.T) { play(searchCase{refillCase{topics{front: f}, f.createDatabase(t, name)}, s, dir}) })
+	}
 	for name, play := range map[string]func(searchCase){
 		"types": searchCase.mapEveryType, "refused": searchCase.meetAStrictMapping, "lost": searchCase.loseAnIndex,
 		"verified": searchCase.verifyAndRepair, "back": searchCase.seekBack, "replayed": searchCase.repeatAPut,
+		"shard": searchCase.loseAShard, "dropped": searchCase.restoreADroppedTable, "beside": searchCase.restoreBesideAnIndex,
+		"unvouched": searchCase.loseAnIndexWithNoWatermark, "limited": searchCase.meetALimitOnRequests, "idle": searchCase.inspectManyIndexes,
+		"dotted": searchCase.mapDottedNames,
 	} {
-		each.run(name, func(t *testing.T) { play(searchCase{refillCase{topics{front: f}, f.createDatabase(t, name)}, s, dir}) })
+		run(name, play)
 	}
+	each.Wait()
+	run("stateless", searchCase.loseTheStatesIndex) // The others have their states there too.
+	each.Wait()
 }
 
 type searchCase struct {

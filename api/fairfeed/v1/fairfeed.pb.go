@@ -2793,8 +2793,10 @@ type Verification struct {
 	// Set only between pullers: the keys whose rescan mends the copy.
 	Rescan []*KeyRange `protobuf:"bytes,10,rep,name=rescan,proto3" json:"rescan,omitempty"`
 	// As in Subscription. The rows of a table that is not sent are not compared.
-	Lacks         []*Lack `protobuf:"bytes,20,rep,name=lacks,proto3" json:"lacks,omitempty"`
-	LackCount     uint32  `protobuf:"varint,21,opt,name=lack_count,json=lackCount,proto3" json:"lack_count,omitempty"`
+	Lacks     []*Lack `protobuf:"bytes,20,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	LackCount uint32  `protobuf:"varint,21,opt,name=lack_count,json=lackCount,proto3" json:"lack_count,omitempty"`
+	// What else was not compared, for people. Up to 100 things are listed.
+	Unchecked     []string `protobuf:"bytes,22,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2911,6 +2913,13 @@ func (x *Verification) GetLackCount() uint32 {
 		return x.LackCount
 	}
 	return 0
+}
+
+func (x *Verification) GetUnchecked() []string {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
 }
 
 type Difference struct {
@@ -4110,6 +4119,8 @@ type ExportedSubscription struct {
 	// Whether its sink has yet to delete the keys that an earlier state of it left at the destination.
 	HasStrays  bool         `protobuf:"varint,41,opt,name=has_strays,json=hasStrays,proto3" json:"has_strays,omitempty"`
 	PassedKeys []*PassedKey `protobuf:"bytes,42,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
+	// Covers the refused rows that its sink has left out, and that have not been written since. Format 7 adds it.
+	LeftOut []*KeyRange `protobuf:"bytes,145,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// The topics that its sink has left.
 	LeftTopics []*SinkIdentity `protobuf:"bytes,43,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
 	// As in Opened. Every export of format 3 has it.
@@ -4320,6 +4331,13 @@ func (x *ExportedSubscription) GetHasStrays() bool {
 func (x *ExportedSubscription) GetPassedKeys() []*PassedKey {
 	if x != nil {
 		return x.PassedKeys
+	}
+	return nil
+}
+
+func (x *ExportedSubscription) GetLeftOut() []*KeyRange {
+	if x != nil {
+		return x.LeftOut
 	}
 	return nil
 }
@@ -8653,7 +8671,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x06tables\x18\b \x01(\tR\x06tables\"G\n" +
 	"\x19VerifySubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xc0\x03\n" +
+	"\x06repair\x18\x02 \x01(\bR\x06repair\"\xde\x03\n" +
 	"\fVerification\x12\x1a\n" +
 	"\bactivity\x18\x01 \x01(\tR\bactivity\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1d\n" +
@@ -8669,7 +8687,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06rescan\x12'\n" +
 	"\x05lacks\x18\x14 \x03(\v2\x11.fairfeed.v1.LackR\x05lacks\x12\x1d\n" +
 	"\n" +
-	"lack_count\x18\x15 \x01(\rR\tlackCount\"\xd7\x01\n" +
+	"lack_count\x18\x15 \x01(\rR\tlackCount\x12\x1c\n" +
+	"\tunchecked\x18\x16 \x03(\tR\tunchecked\"\xd7\x01\n" +
 	"\n" +
 	"Difference\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.fairfeed.v1.Difference.KindR\x04kind\x12\x1a\n" +
@@ -8787,7 +8806,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xfc\x0e\n" +
+	"\x11_old_cluster_gone\"\xaf\x0f\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -8811,7 +8830,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"has_strays\x18) \x01(\bR\thasStrays\x127\n" +
 	"\vpassed_keys\x18* \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
-	"passedKeys\x12:\n" +
+	"passedKeys\x121\n" +
+	"\bleft_out\x18\x91\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\aleftOut\x12:\n" +
 	"\vleft_topics\x18+ \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x14\n" +
 	"\x05epoch\x18\x12 \x01(\x04R\x05epoch\x12!\n" +
@@ -9462,113 +9482,114 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	54,  // 56: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
 	53,  // 57: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	27,  // 58: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	53,  // 59: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	18,  // 60: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	18,  // 61: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	2,   // 62: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	18,  // 63: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
-	0,   // 64: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	51,  // 65: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	52,  // 66: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	10,  // 67: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	18,  // 68: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	18,  // 69: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	18,  // 70: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	18,  // 71: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	18,  // 72: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	55,  // 73: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	19,  // 74: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	91,  // 75: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	18,  // 76: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	18,  // 77: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	59,  // 78: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	60,  // 79: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	64,  // 80: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	65,  // 81: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	66,  // 82: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	67,  // 83: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	20,  // 84: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	20,  // 85: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	20,  // 86: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	68,  // 87: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	71,  // 88: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	72,  // 89: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	62,  // 90: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	20,  // 91: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	61,  // 92: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	11,  // 93: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	63,  // 94: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	61,  // 95: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	69,  // 96: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	18,  // 97: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	69,  // 98: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	12,  // 99: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	70,  // 100: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	70,  // 101: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	74,  // 102: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	73,  // 103: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	74,  // 104: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	74,  // 105: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	13,  // 106: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
-	75,  // 107: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	75,  // 108: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	76,  // 109: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	14,  // 110: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	77,  // 111: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	15,  // 112: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	70,  // 113: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	92,  // 114: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	16,  // 115: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	93,  // 116: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	84,  // 117: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	87,  // 118: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	88,  // 119: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	89,  // 120: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	83,  // 121: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	17,  // 122: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	30,  // 123: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	86,  // 124: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	31,  // 125: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	30,  // 126: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	85,  // 127: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
-	94,  // 128: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	18,  // 129: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	18,  // 130: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
-	37,  // 131: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	38,  // 132: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	40,  // 133: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	41,  // 134: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	42,  // 135: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	45,  // 136: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	33,  // 137: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	46,  // 138: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	48,  // 139: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	49,  // 140: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	36,  // 141: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	57,  // 142: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	78,  // 143: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	80,  // 144: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	81,  // 145: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	23,  // 146: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	39,  // 147: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	23,  // 148: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	23,  // 149: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	23,  // 150: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	23,  // 151: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	34,  // 152: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	47,  // 153: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	49,  // 154: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	39,  // 155: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	39,  // 156: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	58,  // 157: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	79,  // 158: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	82,  // 159: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	82,  // 160: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	146, // [146:161] is the sub-list for method output_type
-	131, // [131:146] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	18,  // 59: fairfeed.v1.ExportedSubscription.left_out:type_name -> fairfeed.v1.KeyRange
+	53,  // 60: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	18,  // 61: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	18,  // 62: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	2,   // 63: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	18,  // 64: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	0,   // 65: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	51,  // 66: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	52,  // 67: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	10,  // 68: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	18,  // 69: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	18,  // 70: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	18,  // 71: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	18,  // 72: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	18,  // 73: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	55,  // 74: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	19,  // 75: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	91,  // 76: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	18,  // 77: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 78: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	59,  // 79: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	60,  // 80: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	64,  // 81: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	65,  // 82: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	66,  // 83: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	67,  // 84: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	20,  // 85: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	20,  // 86: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	20,  // 87: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	68,  // 88: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	71,  // 89: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	72,  // 90: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	62,  // 91: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	20,  // 92: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	61,  // 93: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	11,  // 94: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	63,  // 95: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	61,  // 96: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	69,  // 97: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	18,  // 98: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	69,  // 99: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	12,  // 100: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	70,  // 101: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	70,  // 102: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	74,  // 103: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	73,  // 104: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	74,  // 105: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	74,  // 106: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	13,  // 107: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
+	75,  // 108: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	75,  // 109: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	76,  // 110: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	14,  // 111: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	77,  // 112: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	15,  // 113: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	70,  // 114: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	92,  // 115: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	16,  // 116: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	93,  // 117: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	84,  // 118: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	87,  // 119: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	88,  // 120: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	89,  // 121: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	83,  // 122: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	17,  // 123: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	30,  // 124: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	86,  // 125: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	31,  // 126: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	30,  // 127: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	85,  // 128: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
+	94,  // 129: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	18,  // 130: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	18,  // 131: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
+	37,  // 132: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	38,  // 133: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	40,  // 134: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	41,  // 135: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	42,  // 136: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	45,  // 137: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	33,  // 138: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	46,  // 139: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	48,  // 140: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	49,  // 141: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	36,  // 142: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	57,  // 143: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	78,  // 144: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	80,  // 145: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	81,  // 146: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	23,  // 147: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	39,  // 148: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	23,  // 149: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	23,  // 150: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	23,  // 151: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	23,  // 152: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	34,  // 153: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	47,  // 154: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	49,  // 155: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	39,  // 156: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	39,  // 157: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	58,  // 158: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	79,  // 159: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	82,  // 160: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	82,  // 161: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	147, // [147:162] is the sub-list for method output_type
+	132, // [132:147] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }

@@ -1,6 +1,10 @@
 package catalog
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fairfeed/fairfeed/internal/control/admission"
+)
 
 func TestACatalogKnowsItsSubscriptionsAndTheirPredecessors(t *testing.T) {
 	w := newWorld(t)
@@ -12,4 +16,28 @@ func TestACatalogKnowsItsSubscriptionsAndTheirPredecessors(t *testing.T) {
 			t.Errorf("it knows %d: %t", id, got)
 		}
 	}
+}
+
+func TestASubscriptionOfAnotherClusterLivesUntilItsClaimIsReleased(t *testing.T) {
+	first := newWorld(t)
+	sub := first.create("orders", 1, span("a", "z"))
+	second := first.withNewEtcd()
+	expect := func(asker *world, id uint64, want bool) {
+		t.Helper()
+		if got := must(asker.Owner.ClaimedElsewhere(asker.ctx, "orders", id)); got != want {
+			t.Errorf("it is claimed elsewhere: %t", got)
+		}
+	}
+	expect(second, sub.ID, true)
+	expect(second, sub.ID-1, false)
+	expect(first, sub.ID, false)
+
+	// This is the remedy for a cluster that is gone.
+	request := spec("orders", 1, span("a", "z"))
+	request.Claim = true
+	heir := must(second.Create(second.ctx, request, admission.Census{}))
+	expect(second, sub.ID, false)
+	expect(first, heir.ID, true)
+	check(t, second.Delete(second.ctx, "orders"))
+	expect(first, heir.ID, false)
 }

@@ -30,6 +30,9 @@ func (s *Service) VerifySubscription(req *fairfeedv1.VerifySubscriptionRequest, 
 	if err != nil {
 		return err
 	}
+	if req.GetRepair() {
+		first.Rescan = append(first.Rescan, sub.LeftOut().Proto()...)
+	}
 	if first.Equal && len(first.Rescan) == 0 || !req.GetRepair() {
 		return s.sendOutcome(stream, sub, first)
 	}

@@ -6,13 +6,18 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// Audited is a Writer that has its copy compared with the store in the background.
-type Audited interface {
+// Proving is a Writer that keeps its own record of what its copy lacks. The driver keeps one of the refused rows for any other.
+type Proving interface {
 	Writer
-	// Audit runs beside the other methods, until ctx ends.
-	Audit(ctx context.Context, compare CompareSlice)
 	// Proof is asked after Open, and after each Flush.
 	Proof() Proof
+}
+
+// Audited is a Writer that has its copy compared with the store in the background.
+type Audited interface {
+	Proving
+	// Audit runs beside the other methods, until ctx ends.
+	Audit(ctx context.Context, compare CompareSlice)
 }
 
 // Proof is what is known of a copy's rows.

@@ -41,7 +41,8 @@ type Copy interface {
 // Scan is called once, with no tableOf, and need give only keys and digests.
 type Running interface {
 	Copy
-	RunsAhead()
+	// Unchecked describes what readers may see that the comparison has passed over. It is asked last.
+	Unchecked() ([]string, error)
 }
 
 // Entry sums up a row. Its bytes last until the next one is made.

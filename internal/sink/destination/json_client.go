@@ -42,6 +42,7 @@ func (e Environment) NewJSONClient(base string, files TLS, conns int, timeout ti
 }
 
 // Call sends a request of bytes as it is, and any other as JSON. Either request or response may be nil.
+// A response that is a func(io.Reader) error reads the answer itself.
 func (c *JSONClient) Call(ctx context.Context, method, path string, request, response any) error {
 	if err := c.call(ctx, method, path, request, response); err != nil {
 		return fmt.Errorf("%s %.300s: %w", method, c.Base+path, err)
@@ -71,6 +72,9 @@ func (c *JSONClient) call(ctx context.Context, method, path string, request, res
 	if answer.StatusCode/100 != 2 {
 		start, _ := io.ReadAll(io.LimitReader(answer.Body, maxErrorBytes))
 		return StatusError{answer.StatusCode, string(start), Echoes(string(start), credentialsOf(sent))}
+	}
+	if read, streams := response.(func(io.Reader) error); streams {
+		return read(answer.Body)
 	}
 	if body, err = io.ReadAll(answer.Body); err != nil || response == nil {
 		return err

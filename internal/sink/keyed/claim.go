@@ -16,16 +16,24 @@ func (w *Writer) claim(storeID uint64) (err error) {
 			return err
 		}
 	}
+	if err := w.part.CheckSkips(w.owner.Skips); err != nil {
+		return err
+	}
 	// A former owner that wakes up has either loaded its successor's claim, and fails here, or an older one, and fails next.
 	if err := w.part.Confirm(w.ctx); err != nil {
 		return err
 	}
-	next, _ := json.Marshal(owner{format, storeID, w.part.Name, w.part.ID, w.part.Session}) // It has only text and numbers.
+	next, _ := json.Marshal(owner{format, storeID, w.part.Name, w.part.ID, w.part.Session, w.part.Skips.Words()}) // It has only text and numbers.
 	if err := w.store.Claim(w.ctx, w.state.claim, next); err != nil {
 		return err
 	}
 	if w.state, err = load(w.ctx, w.store, storeID); w.progress.SubscriptionID != w.part.ID {
 		w.progress = progress{SubscriptionID: w.part.ID}
+	}
+	for id, entry := range w.entries {
+		if entry.SubscriptionID == w.part.ID {
+			w.noteLeftOut(id, entry)
+		}
 	}
 	w.progress.Epoch = max(w.progress.Epoch, w.progress.holdings().Epoch())
 	return err

@@ -3,8 +3,12 @@ package keyed
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,9 +27,26 @@ type running struct {
 	ctx   context.Context
 	store Store
 	state
-	// layouts and content belong to Expect.
-	layouts map[*fairfeedv1.Table]Layout
-	content []byte
+	// These belong to Expect.
+	layouts  map[*fairfeedv1.Table]Layout
+	key, row []byte
+	// foreign counts the rows that somebody else has written to the tables' places.
+	foreign int
+}
+
+// digest goes by the members of a row's object. A DDL that moves a column, or adds one of nulls, rewrites no row.
+func digest(key, object []byte) uint64 {
+	var members map[string]json.RawMessage
+	if json.Unmarshal(object, &members) != nil {
+		members = map[string]json.RawMessage{"": object}
+	}
+	content := slices.Clone(key)
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		if value := members[name]; string(value) != "null" {
+			content = append(strconv.AppendQuote(content, name), value...)
+		}
+	}
+	return destination.Digest(content)
 }
 
 // Freeze only reads the state, since the rows cannot be held still.
@@ -61,15 +82,14 @@ func (r *running) Expect(c *change.Change, table *fairfeedv1.Table, values []row
 		layout, _ = r.Layout(addressed.Describe(routed)) // The sink stops at a table that has none, and its rows are then missing.
 		r.layouts[table] = layout
 	}
-	if r.content = r.content[:0]; layout != nil {
-		r.content, _ = layout.AppendKey(r.content, c.Key, values)
-		r.content = layout.AppendRow(r.content, values)
+	if r.key, r.row = r.key[:0], r.row[:0]; layout != nil {
+		r.key, _ = layout.AppendKey(r.key, c.Key, values)
+		r.row = layout.AppendRow(r.row, values)
 	}
-	return destination.Entry{Table: table, Key: c.Key, Digest: destination.Digest(r.content)}
+	return destination.Entry{Table: table, Key: c.Key, Digest: digest(r.key, r.row)}
 }
 
 func (r *running) Scan(_ func([]byte) *fairfeedv1.Table, visit func(*destination.Entry)) error {
-	var content []byte
 	isRead := map[string]bool{}
 	for _, entry := range r.entries {
 		if isRead[entry.Place] || entry.SubscriptionID != r.progress.SubscriptionID {
@@ -77,8 +97,11 @@ func (r *running) Scan(_ func([]byte) *fairfeedv1.Table, visit func(*destination
 		}
 		isRead[entry.Place] = true
 		if err := r.store.(Reader).Read(r.ctx, entry.Place, func(op *Op) {
-			content = append(append(content[:0], op.Key...), op.Row...)
-			visit(&destination.Entry{Key: op.StoreKey, Digest: destination.Digest(content)})
+			if op.StoreKey == nil {
+				r.foreign++
+				return
+			}
+			visit(&destination.Entry{Key: op.StoreKey, Digest: digest(op.Key, op.Row)})
 		}); err != nil {
 			return fmt.Errorf("%.200q: %w", entry.Place, err)
 		}
@@ -90,6 +113,32 @@ func (*running) NeedsReload(*fairfeedv1.Table, fairfeedv1.Difference_Kind) (bool
 	return false, nil
 }
 
-func (*running) RunsAhead()        {}
-func (*running) Doubted() keys.Set { return nil }
-func (r *running) Close()          { r.store.Close() }
+func (r *running) Unchecked() (all []string, _ error) {
+	if r.foreign > 0 {
+		all = append(all, fmt.Sprintf("%d documents that the sink has not written", r.foreign))
+	}
+	mapper, isMapper := r.store.(Mapper)
+	for _, layout := range r.layouts {
+		if isMapper && layout != nil {
+			lossy, err := mapper.FindLossy(r.ctx, layout)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, lossy...)
+		}
+	}
+	return all, nil
+}
+
+// Doubted has the ids with more refused rows than are listed.
+func (r *running) Doubted() keys.Set {
+	var ids []int64
+	for id, entry := range r.entries {
+		if entry.LeftOut.Others && entry.SubscriptionID == r.progress.SubscriptionID {
+			ids = append(ids, id)
+		}
+	}
+	return row.Ranges(ids)
+}
+
+func (r *running) Close() { r.store.Close() }

@@ -64,7 +64,7 @@ func (w *Writer) Define(s destination.Schema) error {
 	for _, id := range step.Defined {
 		if entry := w.entries[id]; w.tables.Enter(id, &entry.Entry) {
 			entry.Place = w.tables.ByID[id].place
-			w.entries[id], w.unsavedIDs[id] = entry, true
+			w.updateLeftOut(id, entry) // What another subscription has left out counts only from now on.
 		}
 	}
 	return w.saveAndSweep()
@@ -164,10 +164,6 @@ func (w *Writer) matchList(listed, vacated []int64) error {
 		}
 	}
 	clear(w.spoiled)
-	clear(w.leftOut) // Those of the tables that another subscription has left withhold nothing.
-	for _, id := range listed {
-		w.noteLeftOut(id, w.entries[id])
-	}
 	return nil
 }
 

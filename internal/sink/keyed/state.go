@@ -41,6 +41,8 @@ type owner struct {
 	Subscription   string `json:"subscription"`
 	SubscriptionID uint64 `json:"subscription_id,string"`
 	Session        uint64 `json:"session,string"`
+	// Skips has what the destination skips, if it is an archive.
+	Skips []string `json:"skips,omitempty"`
 }
 
 type progress struct {

@@ -17,6 +17,7 @@ package keyed
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -47,8 +48,8 @@ type Layout interface {
 	AppendRow(dst []byte, values []row.Value) []byte
 }
 
-// Store is a connection to a Server. A call that fails may have had its effect, or may yet have it. The store must fail for good
-// once the server may have lost anything that it has confirmed, as after a restart. Only the next Load can show what is left.
+// Store is a connection to a Server. A call that fails may have had its effect, or may yet have it. No watermark may be shown
+// without proof that the server still has all that it has confirmed. The store must otherwise fail, and the next Load shows what is left.
 type Store interface {
 	// Load returns the entries of the driver's state, OwnerEntry among them.
 	Load(context.Context) (map[string][]byte, error)
@@ -61,7 +62,7 @@ type Store interface {
 	// that refuses the ops of former owners may forget the deletes below that.
 	Publish(ctx context.Context, watermark uint64, settled destination.Version) error
 	// Apply makes each op that Supersedes what its key has, be that a row or a delete. No two have one key.
-	// It lists the rows that it can never take, and leaves their keys as they were.
+	// It lists the rows that it can never take for a fault of their own, and leaves their keys as they were. It may fail with ErrTooLarge.
 	Apply(context.Context, []Op) ([]Refusal, error)
 	// Sweep may take long, and runs beside Apply.
 	Sweep(context.Context, []Sweep) error
@@ -71,7 +72,14 @@ type Store interface {
 // Reader is a Store that keeps rows.
 type Reader interface {
 	// Read visits a place's rows at least as of the state that was loaded, some perhaps twice. It need give no versions.
+	// One that somebody else has written has no StoreKey.
 	Read(ctx context.Context, place string, visit func(*Op)) error
+}
+
+// Mapper is a Reader whose readers may see a row's values in other types.
+type Mapper interface {
+	// FindLossy describes the columns that they see in another type than the sink would choose.
+	FindLossy(context.Context, Layout) ([]string, error)
 }
 
 // Beginner is a Store that must know where each epoch's stream begins. No op has a lower version.
@@ -122,6 +130,9 @@ type Refusal struct {
 	Op     int
 	Reason error
 }
+
+// ErrTooLarge says that the server has made none of a call's ops, and may take fewer.
+var ErrTooLarge = errors.New("the server refuses a request of that size")
 
 // TooLarge refuses a row for the parameter max-value-bytes.
 func TooLarge(index int, op *Op, maxBytes int) Refusal {

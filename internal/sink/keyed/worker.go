@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -18,7 +21,7 @@ const (
 	laneRows, laneBytes = 1000, 512 << 10
 	firstBatchBytes     = 16 << 10
 	// mostLeftOut is how many refused changes an id's entry lists.
-	mostLeftOut = 1000
+	mostLeftOut = 10_000
 )
 
 func maxRows(*change.Change) int { return laneRows }
@@ -155,7 +158,7 @@ func (w *worker) apply() error {
 		return nil
 	}
 	began := time.Now()
-	refusals, err := w.store.Apply(w.ctx, w.ops)
+	refusals, err := w.applyInPieces(0, len(w.ops))
 	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
 		w.part.Pace.TimedOut(len(w.encoded))
 	}
@@ -180,6 +183,27 @@ func (w *worker) apply() error {
 	return nil
 }
 
+// applyInPieces halves the ops between two indexes until the server takes them, or one row is left.
+func (w *worker) applyInPieces(from, to int) ([]Refusal, error) {
+	refusals, err := w.store.Apply(w.ctx, w.ops[from:to])
+	switch {
+	case !errors.Is(err, ErrTooLarge) || to-from == 1 && w.ops[from].Row == nil:
+		for i := range refusals {
+			refusals[i].Op += from
+		}
+		return refusals, err
+	case to-from == 1:
+		return []Refusal{{from, fmt.Errorf("it takes %d bytes, and %w", len(w.ops[from].Row), err)}}, nil
+	case to-from == len(w.ops):
+		w.part.Pace.TooLarge(len(w.encoded))
+	}
+	if refusals, err = w.applyInPieces(from, (from+to)/2); err != nil {
+		return nil, err
+	}
+	more, err := w.applyInPieces((from+to)/2, to)
+	return append(refusals, more...), err
+}
+
 func (w *Writer) editLeftOut(c *change.Change, edit func(*addressed.LeftOut, *change.Change) bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -199,4 +223,15 @@ func (w *Writer) noteLeftOut(id int64, entry tableEntry) {
 		w.leftOut[id] = true
 	}
 	w.anyLeftOut.Store(len(w.leftOut) > 0)
+}
+
+// Proof implements destination.Proving.
+func (w *Writer) Proof() destination.Proof {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var lacked []keys.Range
+	for id := range w.leftOut {
+		lacked = append(lacked, w.entries[id].LeftOut.Keys(id)...)
+	}
+	return destination.Proof{Lacks: destination.DescribeLeftOut(w.part.Name, keys.NewSet(lacked...))}
 }

@@ -30,7 +30,7 @@ const (
 
 // index is one that this owner has fenced.
 type index struct {
-	alias         string
+	name, alias   string
 	epoch, offset uint64
 	// mapped is the last layout whose columns the index was given.
 	mapped *layout
@@ -39,20 +39,44 @@ type index struct {
 type description struct {
 	Aliases  map[string]struct{}
 	Mappings struct {
-		Dynamic          any
+		Enabled, Dynamic any
 		DynamicTemplates []any `json:"dynamic_templates"`
-		Properties       map[string]struct {
-			Type string
-			Meta map[string]string
-		}
+		field
 	}
 	Settings struct {
 		Index struct {
 			UUID     string
+			Shards   int `json:"number_of_shards,string"`
 			History  struct{ UUID string }
 			Translog struct{ Durability string }
 		}
 	}
+}
+
+type field struct {
+	Type       string
+	Meta       map[string]string
+	Properties map[string]field
+}
+
+// find follows a column's name, which the server takes for a path if it has dots. It reports false if the path is blocked or malformed.
+func (f field) find(name string) (_ field, ok bool) {
+	for step := range strings.SplitSeq(name, ".") {
+		if strings.TrimSpace(step) == "" || f.Type != "" && f.Type != "object" {
+			return field{}, false
+		}
+		f = f.Properties[step]
+	}
+	return f, true
+}
+
+func (f field) exists() bool { return f.Type != "" || f.Properties != nil }
+
+func (d description) checkDurable(name string) error {
+	if strings.EqualFold(d.Settings.Index.Translog.Durability, "async") {
+		return destination.Permanentf("index %s may lose writes that it has confirmed; set its translog.durability to request", name)
+	}
+	return nil
 }
 
 // identity changes when an index is made anew, and when a backup is restored over it.
@@ -66,34 +90,36 @@ func (s *store) describe(ctx context.Context, place string) (name string, d desc
 	}
 	for name, d = range all {
 	}
-	switch {
-	case len(all) != 1:
+	if len(all) != 1 {
 		return "", d, destination.Permanentf("%s is an alias of %d indexes, and the sink needs one", place, len(all))
-	case strings.EqualFold(d.Settings.Index.Translog.Durability, "async"):
-		return "", d, destination.Permanentf("index %s may lose writes that it has confirmed; set its translog.durability to request", name)
 	}
-	return name, d, nil
+	return name, d, d.checkDurable(name)
 }
 
 // Begin implements keyed.Beginner.
 func (s *store) Begin(start destination.Version) { s.start = start }
 
-// open returns a place's index, fenced for this epoch, and with the columns of a layout unless that is nil.
+// open returns a place's index, fenced for this epoch, and with the columns of a layout. If that is nil, it creates no index.
 func (s *store) open(ctx context.Context, place string, l *layout) (index, error) {
+	if known, isReady := s.lookUp(place, l); isReady {
+		return known, nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unrefreshed[place] = true
-	known := s.opened[place]
-	if known != nil && known.epoch == s.start.Epoch && (l == nil || l == known.mapped) {
-		return *known, nil
+	known, isReady := s.lookUp(place, l)
+	if isReady {
+		return known, nil
 	}
 	name, d, err := s.describe(ctx, place)
 	if isMissing(err) && s.state.Indexes[place] == "" {
+		if l == nil {
+			return index{}, nil
+		}
 		if err = s.create(ctx, place, object{}); err == nil {
 			name, d, err = s.describe(ctx, place)
 		}
 	}
-	if err == nil && (known == nil || known.epoch != s.start.Epoch) {
+	if err == nil && (known.alias == "" || known.epoch != s.start.Epoch) {
 		known, err = s.fenceLocked(ctx, place, name, d)
 	}
 	if err == nil {
@@ -102,16 +128,30 @@ func (s *store) open(ctx context.Context, place string, l *layout) (index, error
 	if err != nil {
 		return index{}, err
 	}
-	s.opened[place], known.mapped = known, l
-	return *known, nil
+	s.openedMu.Lock()
+	defer s.openedMu.Unlock()
+	known.mapped = l
+	s.opened[place], s.unrefreshed[place] = known, true
+	return known, nil
+}
+
+// lookUp notes that an index which is ready is about to be written to.
+func (s *store) lookUp(place string, l *layout) (_ index, isReady bool) {
+	s.openedMu.Lock()
+	defer s.openedMu.Unlock()
+	known, isOpen := s.opened[place]
+	if isReady = isOpen && known.epoch == s.start.Epoch && (l == nil || l == known.mapped); isReady {
+		s.unrefreshed[place] = true
+	}
+	return known, isReady
 }
 
 // fenceLocked stores the state between reading the aliases and swapping them. So a former owner fails at the one or the other.
-func (s *store) fenceLocked(ctx context.Context, place, name string, d description) (*index, error) {
+func (s *store) fenceLocked(ctx context.Context, place, name string, d description) (index, error) {
 	if known := s.state.Indexes[place]; known != "" && known != d.identity() {
-		return nil, fmt.Errorf("index %s has been replaced, and will be filled again", place)
+		return index{}, fmt.Errorf("index %s has been replaced, and will be filled again", place)
 	}
-	sink, next := sha256.Sum256([]byte(s.pattern)), &index{epoch: s.start.Epoch}
+	sink, next := sha256.Sum256([]byte(s.pattern)), index{name: name, epoch: s.start.Epoch}
 	var actions []object
 	for alias := range d.Aliases {
 		var owner []byte
@@ -121,9 +161,9 @@ func (s *store) fenceLocked(ctx context.Context, place, name string, d descripti
 		}
 		switch {
 		case string(owner) != string(sink[:6]):
-			return nil, destination.Permanentf("a sink with another pattern has written to index %s; choose another index, or if that sink is gone, delete this one", name)
+			return index{}, destination.Permanentf("a sink with another pattern has written to index %s; choose another index, or if that sink is gone, delete this one", name)
 		case former.epoch > next.epoch:
-			return nil, destination.Permanentf("index %s has rows of a later epoch, as if from another store; delete it, or choose another", name)
+			return index{}, destination.Permanentf("index %s has rows of a later epoch, as if from another store; delete it, or choose another", name)
 		case former.epoch < next.epoch:
 			former.offset += tso.Add(max(next.epoch, s.start.CommitTS), epochSlack) - s.start.CommitTS
 		}
@@ -132,12 +172,19 @@ func (s *store) fenceLocked(ctx context.Context, place, name string, d descripti
 	}
 	if len(actions) == 0 {
 		if err := s.checkNoOffset(ctx, name); err != nil {
-			return nil, err
+			return index{}, err
 		}
+	}
+	if s.state.Indexes[place] == "" { // A shard that is lost before the next inspection must not pass for the first.
+		found, err := s.inspect(ctx, []string{place})
+		if err != nil {
+			return index{}, err
+		}
+		s.state.Histories[place] = found[place].history
 	}
 	s.state.Indexes[place] = d.identity()
 	if err := s.storeLocked(ctx); err != nil {
-		return nil, err
+		return index{}, err
 	}
 	next.alias = fmt.Sprintf(aliasPattern, sink[:6], next.epoch, next.offset) + rand.Text()[:8]
 	actions = append(actions, object{"add": object{"index": name, "alias": next.alias}})
@@ -166,19 +213,20 @@ func (s *store) addMappings(ctx context.Context, name string, d description, l *
 	wanted := object{keyField: object{"type": "keyword", "doc_values": false}, versionField: object{"type": "keyword", "doc_values": false}}
 	if l != nil && d.Mappings.Dynamic == nil && d.Mappings.DynamicTemplates == nil {
 		for _, c := range l.document.Columns {
-			mapping, present := mappingOf(c), d.Mappings.Properties[c.Name]
+			mapping := mappingOf(c)
+			present, canExist := d.Mappings.find(c.Name)
 			// The server would cut a fraction off to fit a long, and searches would be wrong.
 			if mapping["meta"] = (object{"mapped_by": "fairfeed"}); present.Meta["mapped_by"] == "fairfeed" && present.Type != mapping["type"] {
 				return destination.Permanentf("index %s has %q as %s, and that column now needs %s, to which no mapping can be changed; "+
 					"`update` the sink with a pattern of new indexes, or delete this one and `resume`", name, c.Name, present.Type, mapping["type"])
 			}
-			if !strings.Contains(c.Name, ".") { // The server takes that for a path.
+			if canExist && !present.exists() && !l.leadsThroughColumn(c.Name) { // The server refuses the rows that have a value there.
 				wanted[c.Name] = mapping
 			}
 		}
 	}
-	for field := range d.Mappings.Properties {
-		delete(wanted, field)
+	for present := range d.Mappings.Properties {
+		delete(wanted, present)
 	}
 	if len(wanted) == 0 {
 		return nil

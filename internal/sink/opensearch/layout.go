@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -51,6 +52,11 @@ func (s *server) Layout(t *addressed.Table) (keyed.Layout, error) {
 }
 
 func (l *layout) Place() string { return l.index }
+
+// leadsThroughColumn reports whether a name with dots is a path through another column, which cannot be an object too.
+func (l *layout) leadsThroughColumn(name string) bool {
+	return strings.Contains(name, ".") && slices.ContainsFunc(l.document.Columns, func(c *fairfeedv1.Column) bool { return strings.HasPrefix(name, c.Name+".") })
+}
 
 func (l *layout) AppendKey(dst, storeKey []byte, values []row.Value) ([]byte, bool) {
 	dst = append(append(dst, l.index...), '/')

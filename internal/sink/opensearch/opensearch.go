@@ -74,5 +74,5 @@ func (s *server) Connect(_ context.Context, env destination.Environment, source 
 	if s.user != "" {
 		client.Header.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(s.user+":"+password)))
 	}
-	return &store{server: s, JSONClient: client, subscription: source.Name, opened: map[string]*index{}}, nil
+	return &store{server: s, JSONClient: client, subscription: source.Name, opened: map[string]index{}}, nil
 }

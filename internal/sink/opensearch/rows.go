@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -84,6 +85,9 @@ func (s *store) Apply(ctx context.Context, ops []keyed.Op) (refusals []keyed.Ref
 		Items  json.RawMessage
 	}
 	if err := s.Call(ctx, http.MethodPost, "_bulk?filter_path=errors,items.*.status,items.*.error", body, &answer); err != nil {
+		if status, _ := errors.AsType[destination.StatusError](err); status.Code == http.StatusRequestEntityTooLarge {
+			err = fmt.Errorf("%w, as by its http.max_content_length", keyed.ErrTooLarge)
+		}
 		return nil, err
 	}
 	if answer.Errors != nil && !*answer.Errors {
@@ -93,7 +97,7 @@ func (s *store) Apply(ctx context.Context, ops []keyed.Op) (refusals []keyed.Ref
 	return append(refusals, more...), err
 }
 
-// readFailures takes for refused only what the server has failed to parse. Any other failure may pass.
+// readFailures refuses a row only for a fault of its own. Any other failure may pass.
 func readFailures(text []byte, sent []int) (refusals []keyed.Refusal, _ error) {
 	var items []map[string]struct{ Error json.RawMessage }
 	if err := json.Unmarshal(text, &items); err != nil || len(items) != len(sent) {
@@ -105,14 +109,15 @@ func readFailures(text []byte, sent []int) (refusals []keyed.Refusal, _ error) {
 			_ = json.Unmarshal(outcome.Error, &failure) // One of no known type fails below.
 			switch kind := failure.Type; {
 			case outcome.Error == nil || kind == "version_conflict_engine_exception":
-			case kind == "mapper_parsing_exception" || kind == "strict_dynamic_mapping_exception" || kind == "illegal_argument_exception":
+			case kind == "mapper_parsing_exception" || kind == "strict_dynamic_mapping_exception" ||
+				kind == "illegal_argument_exception" && faultOfRow.MatchString(failure.Reason):
 				summary := "the index's mapping does not take it"
 				if field := failedField.FindString(failure.Reason); field != "" {
 					summary += ": " + field
 				}
 				refusals = append(refusals, keyed.Refusal{Op: sent[i], Reason: destination.Quoting{Summary: summary, Full: string(outcome.Error)}})
 			case strings.Contains(failure.Reason, aliasPrefix):
-				return nil, errors.New("an index has been deleted or restored, or another owner has claimed it")
+				return nil, errors.New("an index has been deleted, or restored with its aliases, or another owner has claimed it")
 			default: // The reason may quote a row.
 				return nil, fmt.Errorf("the server has failed a write with %.100s; its log may say more", kind)
 			}
@@ -121,6 +126,10 @@ func readFailures(text []byte, sent []int) (refusals []keyed.Refusal, _ error) {
 	return refusals, nil
 }
 
+// faultOfRow tells a document's illegal arguments from an index's, such as an alias of two indexes or a missing pipeline.
+var faultOfRow = regexp.MustCompile(`^(Document contains at least one immense term|Limit of (total fields|mapping depth|nested)|mapper \[|can't merge|` +
+	`DocValuesField|Inconsistency of field|cannot change field|startOffset must|Could not dynamically add mapping)`)
+
 // failedField is the part of a reason that has no value.
 var failedField = regexp.MustCompile(`^failed to parse field \[[^]]*\] of type \[\w+\]|^mapping set to strict, dynamic introduction of \[[^]]*\]`)
 
@@ -128,9 +137,13 @@ var failedField = regexp.MustCompile(`^failed to parse field \[[^]]*\] of type \
 func (s *store) Sweep(ctx context.Context, sweeps []keyed.Sweep) error {
 	for _, sweep := range sweeps {
 		to, err := s.open(ctx, sweep.Place, nil)
-		if err == nil {
+		if err == nil && to.alias == "" { // The place has no index.
+			continue
+		} else if err == nil {
 			err = s.refresh(ctx, to.alias)
 		}
+		// A backup that is restored beside the index has the alias too.
+		own := object{"term": object{"_index": to.name}}
 		for some := range slices.Chunk(sweep.Keys, rangesPerQuery) {
 			var ranges []object
 			for _, r := range some {
@@ -142,7 +155,7 @@ func (s *store) Sweep(ctx context.Context, sweeps []keyed.Sweep) error {
 			}
 			below := object{"range": object{versionField: object{"lt": string(appendVersion(nil, sweep.Below))}}}
 			if err == nil {
-				err = s.deleteAll(ctx, to, object{"bool": object{"filter": below, "should": ranges, "minimum_should_match": 1}})
+				err = s.deleteAll(ctx, to, object{"bool": object{"filter": []object{own, below}, "should": ranges, "minimum_should_match": 1}})
 			}
 		}
 		if err != nil {
@@ -171,52 +184,91 @@ func (s *store) deleteAll(ctx context.Context, from index, query object) error {
 	}
 }
 
-// Read implements keyed.Reader. It leaves out the documents that have no version of the sink's.
+// Read implements keyed.Reader. It gives a document that has no version of the sink's no key in the store.
 func (s *store) Read(ctx context.Context, place string, visit func(*keyed.Op)) error {
 	if err := s.refresh(ctx, place); isMissing(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	path, request := url.PathEscape(place)+"/_search?scroll=1m", object{"size": pageRows / 4, "sort": "_doc"}
+	const wanted = "filter_path=_scroll_id,_shards.failed,hits.hits._id,hits.hits._source"
+	path, request := url.PathEscape(place)+"/_search?scroll=1m&"+wanted, object{"size": pageRows / 4, "sort": "_doc"}
 	for {
-		var page struct {
-			Scroll string `json:"_scroll_id"`
-			Shards shards `json:"_shards"`
-			Hits   struct {
-				Hits []struct {
-					ID     string          `json:"_id"`
-					Source json.RawMessage `json:"_source"`
-				}
-			}
+		p := page{visit: func(id string, source []byte) {
+			op := readDocument(source)
+			op.Place, op.Key = place, []byte(place+"/"+id)
+			visit(&op)
+		}}
+		if err := s.Call(ctx, http.MethodPost, path, request, p.read); err != nil || p.failedShards > 0 {
+			return cmp.Or(err, fmt.Errorf("%d shards of %s could not be read", p.failedShards, place))
 		}
-		if err := s.Call(ctx, http.MethodPost, path, request, &page); err != nil || page.Shards.Failed > 0 {
-			return cmp.Or(err, fmt.Errorf("%d shards of %s could not be read", page.Shards.Failed, place))
-		}
-		if len(page.Hits.Hits) == 0 {
-			_ = s.Call(ctx, http.MethodDelete, "_search/scroll", object{"scroll_id": page.Scroll}, nil) // It expires anyway.
+		if p.hits == 0 {
+			_ = s.Call(ctx, http.MethodDelete, "_search/scroll", object{"scroll_id": p.scroll}, nil) // It expires anyway.
 			return nil
 		}
-		for _, hit := range page.Hits.Hits {
-			if op, isOurs := readDocument(hit.Source); isOurs {
-				op.Place, op.Key = place, []byte(place+"/"+hit.ID)
-				visit(&op)
-			}
-		}
-		path, request = "_search/scroll", object{"scroll": "1m", "scroll_id": page.Scroll}
+		path, request = "_search/scroll?"+wanted, object{"scroll": "1m", "scroll_id": p.scroll}
 	}
 }
 
+// page is one answer of a scroll. It holds one document at a time, since they may be large.
+type page struct {
+	visit              func(id string, source []byte)
+	scroll             string
+	failedShards, hits int
+}
+
+func (p *page) read(answer io.Reader) error {
+	for decoder := json.NewDecoder(answer); ; {
+		token, err := decoder.Token()
+		switch token {
+		case "_scroll_id":
+			err = decoder.Decode(&p.scroll)
+		case "failed":
+			err = decoder.Decode(&p.failedShards)
+		case json.Delim('['):
+			for ; err == nil && decoder.More(); p.hits++ {
+				var hit struct {
+					ID     string          `json:"_id"`
+					Source json.RawMessage `json:"_source"`
+				}
+				if err = decoder.Decode(&hit); err == nil {
+					p.visit(hit.ID, hit.Source)
+				}
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// FindLossy implements keyed.Mapper.
+func (s *store) FindLossy(ctx context.Context, of keyed.Layout) (lossy []string, _ error) {
+	l := of.(*layout)
+	name, d, err := s.describe(ctx, l.index)
+	if isMissing(err) {
+		return nil, nil
+	}
+	for _, c := range l.document.Columns {
+		if present, _ := d.Mappings.find(c.Name); present.Type != "" && present.Type != mappingOf(c)["type"] {
+			lossy = append(lossy, fmt.Sprintf("what searches find in the field %q of %s, which is mapped as %s and not as %s", c.Name, name, present.Type, mappingOf(c)["type"]))
+		}
+	}
+	return lossy, err
+}
+
 // readDocument undoes appendAction. Whatever follows the sink's fields stays in the row, and so makes it differ.
-func readDocument(source []byte) (op keyed.Op, isOurs bool) {
+func readDocument(source []byte) (op keyed.Op) {
 	at := bytes.LastIndex(source, []byte(`"`+keyField+`":`))
 	own := ownFields.FindSubmatch(source[max(at, 0):])
 	if own == nil {
-		return op, false
+		return op
 	}
 	op.StoreKey, _ = hex.AppendDecode(nil, own[1])
 	op.Row = append(bytes.TrimSuffix(source[:at:at], []byte(",")), source[at+len(own[0]):]...)
-	return op, true
+	return op
 }
 
 var ownFields = regexp.MustCompile(`^"` + keyField + `":"(\w*)","` + versionField + `":"\w*"`)

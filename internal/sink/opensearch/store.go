@@ -2,7 +2,6 @@ package opensearch
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,7 @@ import (
 const (
 	// stateIndex has a document for each pattern.
 	stateIndex = "fairfeed"
-	// inspectInterval is how soon the sink notices that an idle table's index is gone.
+	// inspectInterval is how often the indexes are inspected while the watermark stands still.
 	inspectInterval = 5 * time.Second
 )
 
@@ -39,7 +38,9 @@ type document struct {
 	Watermark    uint64 `json:"watermark,string,omitempty"`
 	// Indexes has the identity of each that was written to, by its place.
 	Indexes map[string]string `json:"indexes"`
-	Entries map[string]string `json:"entries"`
+	// Histories has a digest of the histories of its shards, once they have all been seen.
+	Histories map[string]string `json:"histories"`
+	Entries   map[string]string `json:"entries"`
 }
 
 // revision is a document's. It is zero if there is none.
@@ -58,11 +59,17 @@ type store struct {
 	inspectedAt time.Time
 	// publishing gets the outcome of the watermark that is on its way, and is nil if none is.
 	publishing chan error
+	// published is the last that was sent on its way.
+	published uint64
 
+	// mu is held through requests.
 	mu       sync.Mutex
 	state    document
 	revision revision
-	opened   map[string]*index
+
+	// openedMu is held through none, since every write needs it.
+	openedMu sync.Mutex
+	opened   map[string]index
 	// unrefreshed has the places with writes that searches may not see yet.
 	unrefreshed map[string]bool
 }
@@ -80,7 +87,7 @@ func (s *store) Load(ctx context.Context) (map[string][]byte, error) {
 		revision
 		Source document `json:"_source"`
 	}
-	stored.Source = document{Indexes: map[string]string{}, Entries: map[string]string{}}
+	stored.Source = document{Indexes: map[string]string{}, Histories: map[string]string{}, Entries: map[string]string{}}
 	// Another sink may be creating the index just now. A write would wait for its shard, but a read does not.
 	for tries := 1; ; tries++ {
 		err := s.Call(ctx, http.MethodGet, s.statePath()+"?preference=_primary", nil, &stored)
@@ -92,15 +99,17 @@ func (s *store) Load(ctx context.Context) (map[string][]byte, error) {
 		}
 	}
 	s.state, s.revision, s.unrefreshed = stored.Source, stored.revision, map[string]bool{}
-	lost, err := s.findLost(ctx)
+	lost, _, err := s.findLost(ctx)
 	for _, place := range lost {
 		s.state.Watermark = 0
 		delete(s.state.Indexes, place)
+		delete(s.state.Histories, place)
 		s.state.Entries[keyed.SpoiledPrefix+place] = keyed.SpoiledValue
 	}
 	for place := range s.state.Indexes {
 		s.unrefreshed[place] = true
 	}
+	s.published = s.state.Watermark
 	entries := map[string][]byte{}
 	for name, value := range s.state.Entries {
 		entries[name] = []byte(value)
@@ -108,29 +117,26 @@ func (s *store) Load(ctx context.Context) (map[string][]byte, error) {
 	return entries, err
 }
 
-// findLost returns the places whose indexes have been deleted or replaced.
-func (s *store) findLost(ctx context.Context) (lost []string, _ error) {
-	for place, identity := range s.state.Indexes {
-		if _, found, err := s.describe(ctx, place); err != nil && !isMissing(err) {
-			return nil, err
-		} else if found.identity() != identity {
-			lost = append(lost, place)
-		}
-	}
-	s.inspectedAt = time.Now()
-	return lost, nil
-}
-
 // storeLocked fails unless the state is as this store last saw it.
 func (s *store) storeLocked(ctx context.Context) error {
 	condition := fmt.Sprintf("?if_seq_no=%d&if_primary_term=%d", s.revision.Number, s.revision.Term)
 	if s.revision == (revision{}) {
 		condition = "?op_type=create"
+	}
+	return s.Call(ctx, http.MethodPut, s.statePath()+condition, &s.state, &s.revision)
+}
+
+// provideStateIndex also mends one that the server has made for a write of the last owner's, which would map each entry as a field.
+func (s *store) provideStateIndex(ctx context.Context) error {
+	if s.revision == (revision{}) {
 		if err := s.create(ctx, stateIndex, object{"settings": object{"auto_expand_replicas": "0-2"}, "mappings": object{"enabled": false}}); err != nil {
 			return err
 		}
 	}
-	return s.Call(ctx, http.MethodPut, s.statePath()+condition, &s.state, &s.revision)
+	if _, d, err := s.describe(ctx, stateIndex); err != nil || d.Mappings.Enabled != nil || d.Mappings.Dynamic != nil {
+		return err
+	}
+	return s.Call(ctx, http.MethodPut, stateIndex+"/_mapping", object{"dynamic": false}, nil)
 }
 
 // create leaves an index that exists.
@@ -145,6 +151,9 @@ func (s *store) create(ctx context.Context, index string, body object) error {
 func (s *store) Claim(ctx context.Context, was, next []byte) error {
 	if !bytes.Equal(was, []byte(s.state.Entries[keyed.OwnerEntry])) {
 		return errors.New("another owner has claimed the sink's state")
+	}
+	if err := s.provideStateIndex(ctx); err != nil {
+		return err
 	}
 	s.state.Subscription = s.subscription
 	return s.Save(ctx, []keyed.Entry{{Name: keyed.OwnerEntry, Value: next}})
@@ -163,19 +172,24 @@ func (s *store) Save(ctx context.Context, entries []keyed.Entry) error {
 
 // Publish does not wait for a refresh, since no row is sent meanwhile. It passes over the watermarks that come during one.
 func (s *store) Publish(ctx context.Context, watermark uint64, _ destination.Version) error {
-	if s.publishing != nil && len(s.publishing) == 0 && watermark != 0 {
+	withdraws := watermark == 0 && s.published != 0
+	if s.publishing != nil && len(s.publishing) == 0 && !withdraws {
 		return nil
 	}
-	if err := s.awaitPublishing(); err != nil || watermark == s.state.Watermark {
+	if err := s.awaitPublishing(); err != nil || watermark == s.published && time.Since(s.inspectedAt) < inspectInterval {
 		return err
 	}
-	if watermark == 0 {
-		return s.show(ctx, 0, nil)
+	var places []string
+	if watermark > s.published {
+		s.openedMu.Lock()
+		places = slices.Collect(maps.Keys(s.unrefreshed))
+		clear(s.unrefreshed)
+		s.openedMu.Unlock()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	places, outcome := slices.Collect(maps.Keys(s.unrefreshed)), make(chan error, 1)
-	clear(s.unrefreshed)
+	if s.published, s.inspectedAt = watermark, time.Now(); withdraws {
+		return s.storeWatermark(ctx, 0)
+	}
+	outcome := make(chan error, 1)
 	s.publishing = outcome
 	go func() { outcome <- contain.Run(func() error { return s.show(ctx, watermark, places) }) }()
 	return nil
@@ -188,17 +202,25 @@ func (s *store) awaitPublishing() (err error) {
 	return err
 }
 
+// show needs proof that each index is still the one that was written to.
 func (s *store) show(ctx context.Context, watermark uint64, unrefreshed []string) error {
 	if err := s.refresh(ctx, unrefreshed...); err != nil {
 		return err
 	}
+	switch lost, unproved, err := s.findLost(ctx); {
+	case err != nil:
+		return err
+	case len(lost) > 0:
+		return fmt.Errorf("index %s has been deleted or replaced, or has lost a shard, and will be filled again", lost[0])
+	case len(unproved) > 0:
+		return fmt.Errorf("index %s is closed or lacks a primary shard, so the watermark waits; open it, mend it or delete it", unproved[0])
+	}
+	return s.storeWatermark(ctx, watermark)
+}
+
+func (s *store) storeWatermark(ctx context.Context, watermark uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.inspectedAt) >= inspectInterval {
-		if lost, err := s.findLost(ctx); err != nil || len(lost) > 0 {
-			return cmp.Or(err, fmt.Errorf("the indexes %q have been deleted or replaced, and will be filled again", lost))
-		}
-	}
 	s.state.Watermark = watermark
 	return s.storeLocked(ctx)
 }
@@ -213,15 +235,15 @@ type shards struct{ Failed int }
 
 // refresh lets searches see all that was written.
 func (s *store) refresh(ctx context.Context, places ...string) error {
-	for some := range slices.Chunk(places, 10) { // A request's line may have 4 KiB.
+	for _, some := range paths(places) {
 		var answer struct {
 			Shards shards `json:"_shards"`
 		}
-		if err := s.Call(ctx, http.MethodPost, url.PathEscape(strings.Join(some, ","))+"/_refresh", nil, &answer); err != nil {
+		if err := s.Call(ctx, http.MethodPost, some+"/_refresh", nil, &answer); err != nil {
 			return err
 		}
 		if answer.Shards.Failed > 0 {
-			return fmt.Errorf("%d shards of %s could not be refreshed", answer.Shards.Failed, some)
+			return fmt.Errorf("%d shards of %.300s could not be refreshed", answer.Shards.Failed, some)
 		}
 	}
 	return nil

@@ -6,17 +6,20 @@ import (
 	"regexp"
 	"slices"
 
+	redigo "github.com/gomodule/redigo/redis"
+
 	"github.com/fairfeed/fairfeed/internal/sink/keyed"
 )
 
-// Apply needs no fence and no versions: a delete that is late or repeated only costs a cache miss.
+var unlinkScript = fenced(1, evenIfFull, `for i = 2, #ARGV do redis.call('UNLINK', ARGV[i]) end`)
+
+// Apply needs no versions: a delete that is late or repeated only costs a cache miss.
 func (s *store) Apply(ctx context.Context, ops []keyed.Op) ([]keyed.Refusal, error) {
-	args := make([]any, len(ops))
+	args := append(make([]any, 0, 3+len(ops)), s.stateKey, s.owner)
 	for i := range ops {
-		args[i] = ops[i].Key
+		args = append(args, ops[i].Key)
 	}
-	_, err := s.do(ctx, "UNLINK", args...)
-	return nil, err
+	return nil, s.run(ctx, unlinkScript, args...)
 }
 
 var globSpecial = regexp.MustCompile(`[*?[\]\\]`)
@@ -45,16 +48,10 @@ func (s *store) Sweep(ctx context.Context, sweeps []keyed.Sweep) error {
 	if prefixes := slices.Collect(maps.Keys(byPrefix)); len(prefixes) == 1 {
 		options = []any{"MATCH", globSpecial.ReplaceAllString(prefixes[0], `\$0`) + "*"}
 	}
-	return s.scan(ctx, "SCAN", nil, options, func(page [][]byte) (err error) {
-		var doomed []any
-		for _, key := range page {
-			if fits(key) {
-				doomed = append(doomed, key)
-			}
+	return s.scan(ctx, "SCAN", nil, options, func(page [][]byte) error {
+		if page = slices.DeleteFunc(page, func(key []byte) bool { return !fits(key) }); len(page) == 0 {
+			return nil
 		}
-		if len(doomed) > 0 {
-			_, err = s.do(ctx, "UNLINK", doomed...)
-		}
-		return err
+		return s.run(ctx, unlinkScript, redigo.Args{s.stateKey, s.owner}.AddFlat(page)...)
 	})
 }

@@ -23,6 +23,9 @@ func (w *writer) proof() destination.Proof {
 		}
 		lacks = append(lacks, text)
 	}
+	if lack := destination.DescribeLeftOut(w.turn.Name, KeysLeftOut(w.progress.LeftOut)); lack != "" {
+		add(1, lack)
+	}
 	if t, d := firstOwned(w, a.Unequal); t != nil {
 		add(len(a.Unequal), fmt.Sprintf("%s differs from the store by %s; `fairfeed subscription verify %s` lists the rows, and with --repair deletes the extra ones",
 			t.Name, describeDifferences(d), w.turn.Name))

@@ -21,8 +21,21 @@ const settledBytes = 8 << 20
 // the checkpoint and the end of that reading, so the changes of that span make them all the store's as of its end.
 // The rows that those changes touch are right by construction, and are checked by the next comparison.
 type settled struct {
-	destination.Copy
+	destination.Running
 	rows *tally.Tally[settledRow]
+	// changed is how many rows the last Scan took to be right.
+	changed *int
+}
+
+// unchecked describes what the comparison has passed over.
+func (s settled) unchecked() ([]string, error) {
+	const mostListed = 100
+	all, err := s.Unchecked()
+	if *s.changed > 0 {
+		all = append(all, fmt.Sprintf("%d rows that changed while the copy was read", *s.changed))
+	}
+	all = slices.Compact(slices.Sorted(slices.Values(all)))
+	return all[:min(len(all), mostListed)], err
 }
 
 // settledRow is what a copy has of one of the store's keys. That may be several rows, under other keys of its own.
@@ -53,7 +66,7 @@ func (settledRow) Read(r *tally.Reader) settledRow {
 // settle moves the comparison's watermark to where the reading ends.
 func (c *comparison) settle(ctx context.Context, s settled) error {
 	c.Progress.Begin("reading the copy")
-	if err := s.Copy.Scan(nil, func(e *destination.Entry) {
+	if err := s.Running.Scan(nil, func(e *destination.Entry) {
 		c.Progress.rows[inCopy].Add(1)
 		s.rows.Add(string(e.Key), settledRow{digest: e.Digest, isRow: true})
 	}); err != nil {
@@ -116,8 +129,12 @@ func (s settled) follow(batch *client.Batch, tables *row.Tables) error {
 }
 
 func (s settled) Scan(tableOf func([]byte) *fairfeedv1.Table, visit func(*destination.Entry)) error {
+	*s.changed = 0
 	return s.rows.Each(func(rows map[string]settledRow) error {
 		for key, r := range rows {
+			if r.isChange {
+				*s.changed++
+			}
 			if r.isRow {
 				visit(&destination.Entry{Table: tableOf([]byte(key)), Key: []byte(key), Digest: r.digest})
 			}

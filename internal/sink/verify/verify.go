@@ -127,8 +127,8 @@ func (c *comparison) run(ctx context.Context, conclude func(*fairfeedv1.Verifica
 	oldest := slices.Min(c.watermarks)
 	c.Progress.watermark.Store(oldest)
 	holding.Go(func() { c.HoldHistory(ctx, oldest) })
-	if _, runsAhead := c.copy.(destination.Running); runsAhead {
-		s := settled{c.copy, tally.New[settledRow](ctx, tally.All, settledBytes, c.Disk)}
+	if running, runsAhead := c.copy.(destination.Running); runsAhead {
+		s := settled{running, tally.New[settledRow](ctx, tally.All, settledBytes, c.Disk), new(int)}
 		defer s.rows.Close()
 		if err := c.settle(ctx, s); err != nil {
 			return err
@@ -160,6 +160,12 @@ func (c *comparison) conclude(outcome *fairfeedv1.Verification, totals sums, fou
 	outcome.Activity, outcome.Done, outcome.Equal, outcome.MoreDifferences = "", true, !found.any(), more
 	for _, d := range listed {
 		outcome.Differences = append(outcome.Differences, d.Difference)
+	}
+	if s, isSettled := c.copy.(settled); isSettled {
+		var err error
+		if outcome.Unchecked, err = s.unchecked(); err != nil {
+			return err
+		}
 	}
 	doubted := c.copy.Doubted()
 	if !c.Repair || outcome.Equal && len(doubted) == 0 {

@@ -1118,6 +1118,8 @@ type Head struct {
 	NoEmptyValues bool `protobuf:"varint,47,opt,name=no_empty_values,json=noEmptyValues,proto3" json:"no_empty_values,omitempty"`
 	// What its replica lacked when it last ran.
 	SinkLacks string `protobuf:"bytes,190,opt,name=sink_lacks,json=sinkLacks,proto3" json:"sink_lacks,omitempty"`
+	// Covers the refused rows that its sink has left out, and that have not been written since, unless sink_lacks tells of them.
+	LeftOut []*v1.KeyRange `protobuf:"bytes,145,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// What the destination had been given before this acceptance. A part's own receipt replaces its entry.
 	SinkReceipts *v1.SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
@@ -1559,6 +1561,13 @@ func (x *Head) GetSinkLacks() string {
 		return x.SinkLacks
 	}
 	return ""
+}
+
+func (x *Head) GetLeftOut() []*v1.KeyRange {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
 }
 
 func (x *Head) GetSinkReceipts() *v1.SinkReceipts {
@@ -2508,7 +2517,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"noticed_ts\x18\x02 \x01(\x04R\tnoticedTs\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\x80\x15\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xb3\x15\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2578,7 +2587,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"has_strays\x18* \x01(\bR\thasStrays\x12&\n" +
 	"\x0fno_empty_values\x18/ \x01(\bR\rnoEmptyValues\x12\x1e\n" +
 	"\n" +
-	"sink_lacks\x18\xbe\x01 \x01(\tR\tsinkLacks\x12>\n" +
+	"sink_lacks\x18\xbe\x01 \x01(\tR\tsinkLacks\x121\n" +
+	"\bleft_out\x18\x91\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\aleftOut\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceipts\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x18\n" +
@@ -2737,32 +2747,33 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	27, // 20: fairfeed.catalog.v1.Head.unused_sessions:type_name -> fairfeed.puller.v1.EndedSessions
 	31, // 21: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	32, // 22: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
-	33, // 23: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	31, // 24: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	13, // 25: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
-	12, // 26: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
-	34, // 27: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	26, // 28: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	15, // 29: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	22, // 30: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	35, // 31: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	26, // 32: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	26, // 33: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	24, // 34: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	23, // 35: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	25, // 36: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	26, // 37: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	36, // 38: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	26, // 39: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	26, // 40: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	27, // 41: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 42: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	26, // 43: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	26, // 23: fairfeed.catalog.v1.Head.left_out:type_name -> fairfeed.v1.KeyRange
+	33, // 24: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	31, // 25: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	13, // 26: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
+	12, // 27: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
+	34, // 28: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	26, // 29: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	15, // 30: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	22, // 31: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	35, // 32: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	26, // 33: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	26, // 34: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	24, // 35: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	23, // 36: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	25, // 37: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	26, // 38: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	36, // 39: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	26, // 40: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	26, // 41: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	27, // 42: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 43: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	26, // 44: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

@@ -53,6 +53,7 @@ func Of(e subscription.Standing) *fairfeedv1.ExportedSubscription {
 	out.SinkReceipts, out.Lineage, out.PositionKey = e.ExportedReceipts(), sub.Head.Lineage, sub.Head.PositionKey
 	out.SnapshotTs, out.LastShardId = sub.SnapshotTS, sub.Head.LastShardId
 	out.ChangesOnlyKeys, out.AllowList = editions.ChangesOnly.Proto(), sub.Head.AllowList
+	out.LeftOut = sub.Head.LeftOut
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.Head.HadSnapshot, editions.Former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.Head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs, out.Stamp = sub.Head.UpdateUnixMs, sub.Stamp()
@@ -160,6 +161,10 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*Import, error) {
 	}}
 	in.head.CreatedDigest, in.head.SinkIdentity, in.head.HasStrays = exported.CreatedDigest, exported.SinkIdentity, exported.HasStrays
 	in.head.SnapshotTs, in.head.SinkReceipts = exported.SnapshotTs, exported.SinkReceipts
+	if len(exported.LeftOut) > subscription.MaxLeftOut {
+		return nil, fail.OverLimit("ranges that are left out", len(exported.LeftOut), subscription.MaxLeftOut)
+	}
+	in.head.LeftOut = exported.LeftOut
 	in.head.HadSnapshot, in.head.PassedKeys, in.head.LastShardId = exported.HadSnapshot, exported.PassedKeys, exported.LastShardId
 	var takeovers catalogv1.Tombstone
 	if proto.Unmarshal(exported.Takeovers, &takeovers) != nil || len(exported.Takeovers) > maxTakeoverBytes {

@@ -16,6 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // Catalog is what State needs of the catalog.
@@ -84,9 +85,22 @@ func (s *State) NoteEmptyValue(ctx context.Context, name string, check Guard) er
 	return s.note(ctx, name, check, func(head *catalogv1.Head) { head.NoEmptyValues = false })
 }
 
-// NoteSinkLacks keeps a subscription incomplete while no process runs its replica.
+// NoteSinkLacks keeps a subscription incomplete while no process runs its sink.
 func (s *State) NoteSinkLacks(ctx context.Context, name, lacks string, check Guard) error {
 	return s.note(ctx, name, check, func(head *catalogv1.Head) { head.SinkLacks = lacks })
+}
+
+// NoteLeftOut edits the keys of the refused rows that a copy lacks, and returns them. If they are too many, it keeps whole tables, or all keys.
+func (s *State) NoteLeftOut(ctx context.Context, name string, add, remove keys.Set, check Guard) (set keys.Set, _ error) {
+	err := s.note(ctx, name, check, func(head *catalogv1.Head) {
+		if set = keys.SetFromProto(head.LeftOut).Subtract(remove).Union(add); len(set) > subscription.MaxLeftOut {
+			if set = row.WidenAll(set); len(set) > subscription.MaxLeftOut {
+				set = keys.Set{keys.Everything}
+			}
+		}
+		head.LeftOut = set.Proto()
+	})
+	return set, err
 }
 
 // NoteAllSeen takes a sink's word that its topics have had every row.

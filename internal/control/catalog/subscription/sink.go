@@ -10,6 +10,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
@@ -73,14 +74,19 @@ func (s *Subscription) AdmitConsumer() error {
 // HasNoEmptyValues reports whether a sink has been given all the rows and changes of s so far, and has found no value of no bytes.
 func (s *Subscription) HasNoEmptyValues() bool { return s.Head.NoEmptyValues && !s.SkippedRows() }
 
-// SinkLacks returns what its replica lacked when that last ran, or "".
+// LeftOut covers the refused rows that its copy lacks, unless SinkLacks tells of them.
+func (s *Subscription) LeftOut() keys.Set { return keys.SetFromProto(s.Head.LeftOut) }
+
+// SinkLacks returns what its destination had a record of lacking when the sink last ran, or "".
 func (s *Subscription) SinkLacks() string { return s.Head.SinkLacks }
 
-// Both keep the head small, since each takeover rewrites it.
+// These keep the head small, since each takeover rewrites it.
 const (
 	// RecentPassedKeys are kept even when the sink is past them.
 	RecentPassedKeys = 50
 	MaxPassedKeys    = 1000
+	// MaxLeftOut is how many ranges LeftOut may have.
+	MaxLeftOut = 100
 )
 
 // A topic, unlike a folder or a table, may hold several subscriptions' rows, and a sink may come back to one that it has left.

@@ -1,0 +1,161 @@
+package tables
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+)
+
+const thirtyInA = "CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT a" + thirtyRows
+
+func (c searchCase) awaitCount(index string, count int) {
+	c.t.Helper()
+	await(c.t, fmt.Sprintf("%s has %d documents", index, count), func() bool {
+		answer, _ := c.search.try("GET "+index+"/_count", "") // It may be missing.
+		return strings.HasPrefix(string(answer), fmt.Sprintf(`{"count":%d,`, count))
+	})
+}
+
+// backUp returns the request that restores the case's indexes.
+func (c searchCase) backUp() string {
+	repository := "_snapshot/" + c.database
+	c.search.do("PUT "+repository, fmt.Sprintf(`{"type": "fs", "settings": {"location": %q}}`, c.database))
+	c.search.do("PUT "+repository+"/one?wait_for_completion=true", `{"indices": "`+c.database+`-*", "include_global_state": false}`)
+	return "POST " + repository + "/one/_restore?wait_for_completion=true"
+}
+
+// through returns the address of a proxy that answers the requests which refuses picks with 413.
+func (c searchCase) through(refuses func(*http.Request) bool) string {
+	direct := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.search.address})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refuses(r) {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		} else {
+			direct.ServeHTTP(w, r)
+		}
+	}))
+	c.t.Cleanup(proxy.Close)
+	return proxy.Listener.Addr().String()
+}
+
+func (c searchCase) loseAShard() {
+	c.search.do("PUT shard-a", `{"settings": {"number_of_shards": 2, "number_of_replicas": 0}}`)
+	c.start(thirtyInA, "")
+	c.catchUp()
+	(&trial{refillCase: c.refillCase}).pause()
+	c.search.do("POST shard-a/_close", "")
+	uuid, node := c.search.do("GET _cat/indices/shard-a?h=uuid", ""), c.search.do("GET _cat/nodes?h=name", "")
+	check(c.t, os.RemoveAll(filepath.Join(c.search.dir, "data/nodes/0/indices", strings.TrimSpace(uuid), "0/index")))
+	c.search.do("POST shard-a/_open?wait_for_active_shards=0", "")
+	await(c.t, "the shard is given up", func() bool {
+		const command = `{"commands": [{"allocate_empty_primary": {"index": "shard-a", "shard": 0, "node": %q, "accept_data_loss": true}}]}`
+		_, err := c.search.try("POST _cluster/reroute", fmt.Sprintf(command, strings.TrimSpace(node)))
+		return err == nil
+	})
+	c.ask("resume", "")
+	c.mustEqual()
+}
+
+func (c searchCase) restoreADroppedTable() {
+	c.start(thirtyInA+"CREATE TABLE b LIKE a; INSERT b SELECT * FROM a", "")
+	c.catchUp()
+	restore := c.backUp()
+	c.run("DROP TABLE b")
+	c.catchUp()
+	(&trial{refillCase: c.refillCase}).pause()
+	c.search.do("DELETE dropped-*", "")
+	c.search.do(restore, "")
+	c.ask("resume", "")
+	c.mustEqual()
+
+	c.search.do("DELETE dropped-b", "")
+	await(c.t, "the sink forgets the index", func() bool {
+		return !strings.Contains(c.search.do("GET fairfeed/_source/dropped-{table}", ""), "dropped-b")
+	})
+}
+
+func (c searchCase) restoreBesideAnIndex() {
+	c.start(thirtyInA+"CREATE TABLE b LIKE a; INSERT b SELECT * FROM a", "")
+	c.catchUp()
+	c.search.do(c.backUp(), `{"rename_pattern": "beside", "rename_replacement": "backup"}`)
+	c.run("TRUNCATE b")
+	c.mustEqual()
+	c.run("UPDATE a SET n = 0; DELETE FROM a WHERE id = 1")
+	c.mustEqual()
+	c.search.do("POST backup-*/_refresh", "")
+	if lines := c.search.lines("backup-"); len(lines) != 60 {
+		c.t.Errorf("the backup has %d documents left", len(lines))
+	}
+}
+
+func (c searchCase) loseAnIndexWithNoWatermark() {
+	c.start("CREATE TABLE a (id INT PRIMARY KEY, n INT)", "--snapshot=no")
+	c.run("INSERT a" + thirtyRows)
+	c.awaitCount("unvouched-a", 30)
+	c.search.do("DELETE unvouched-a", "")
+	c.awaitCount("unvouched-a", 30)
+}
+
+func (c searchCase) meetALimitOnRequests() {
+	address := c.through(func(r *http.Request) bool { return r.ContentLength > 8<<10 })
+	c.run(thirtyInA + "ALTER TABLE a ADD note TEXT; UPDATE a SET note = REPEAT('x', IF(id = 7, 9000, 1000))")
+	c.ask("create", fmt.Sprintf("--table limited.a --sink 'opensearch://%s/limited-{table}?timeout=1m&dead-letter=file:letters'", address))
+	c.awaitCount("limited-a", 29)
+	c.run("DELETE FROM a WHERE id = 7")
+	c.mustEqual()
+	c.ask("delete", "--force")
+}
+
+func (c searchCase) inspectManyIndexes() {
+	const count = 20
+	var requests atomic.Int64
+	target := must(sink.Parse("opensearch://" + c.through(func(*http.Request) bool { return requests.Add(1) < 0 }) + "/idle-{table}?timeout=1m"))
+	opened := sinktest.Open(c.t, target, destination.Environment{}, sinktest.Part(1))
+	opened.Begin(1)
+	var tables []*fairfeedv1.Table
+	for id := range int64(count) {
+		tables = append(tables, sinktest.Table(id+1, fmt.Sprint("t", id)))
+	}
+	w := bareWriter{opened.(destination.TableWriter)}
+	check(c.t, w.Define(sinktest.Listing(tables...)))
+	for _, table := range tables {
+		check(c.t, w.put(sinktest.Row(table.Id, 1, "", 2)))
+	}
+	requests.Store(0)
+	if check(c.t, sinktest.Check(c.t, target.Destination, destination.Environment{}, sinktest.Source)); requests.Load() >= count {
+		c.t.Errorf("a look at %d indexes takes %d requests", count, requests.Load())
+	}
+}
+
+func (c searchCase) mapDottedNames() {
+	c.search.do("PUT dotted-a", `{"mappings": {"properties": {"cut": {"type": "long"}}}}`)
+	c.search.do("PUT dotted-a/_doc/foreign", `{}`)
+	c.start("CREATE TABLE a (id INT PRIMARY KEY, `price.usd` DOUBLE, cut DOUBLE); INSERT a VALUES (1, 5, 0.5)", "")
+	c.catchUp()
+	c.run("INSERT a VALUES (2, 0.75, 0.5)")
+	c.catchUp()
+	if got := c.search.do("GET dotted-a/_count?q="+url.QueryEscape("price.usd:[0.5 TO 1]"), ""); !strings.HasPrefix(got, `{"count":1,`) {
+		c.t.Error("a search gives", got)
+	}
+	c.expect(c.t, "fairfeed subscription verify dotted "+patiently, "equals the store", "Not checked: 1 documents", `Not checked: what searches find in the field "cut"`)
+}
+
+// The server makes the index anew for the owner's next write, and would map each of the state's entries as two fields.
+func (c searchCase) loseTheStatesIndex() {
+	c.start("CREATE TABLE a (id INT PRIMARY KEY, n INT) PARTITION BY HASH (id) PARTITIONS 600; INSERT a"+thirtyRows, "")
+	c.catchUp()
+	c.search.do("DELETE fairfeed,stateless-a", "")
+	_, _ = c.search.try("PUT fairfeed", "") // The server may have been first.
+	c.awaitCount("stateless-a", 30)
+}
