@@ -706,6 +706,42 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [The manual let a folder with a live table's rows be deleted](dropped-tables-folder-has-live-rows.md)
 - [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
 
+### What the sinks delete, and vouch for
+
+- [A snapshot after a change of key left Redis and OpenSearch empty](sweep-takes-the-snapshot.md)
+- [A route just after `--add-table` left the table under neither name](route-loses-an-added-table.md)
+- [A route in a replay left an added table under neither name](route-in-a-replay-loses-table.md)
+- [A route during a snapshot left deleted rows under the former name](route-in-a-snapshot-leaves-rows.md)
+- [Rows that went ahead of a rename stayed under the former name](rows-ahead-keep-former-name.md)
+- [A swap to another key emptied a table in Redis for its reload](new-key-empties-redis-first.md)
+- [A route emptied an Iceberg table after an earlier `--changes-only`](route-drops-iceberg-rows.md)
+- [Iceberg showed an empty table with a watermark](iceberg-vouches-for-empty-table.md)
+- [Kafka sent a watermark between a route's deletes and its rows](kafka-watermark-over-rerouted-table.md)
+- [Letting one more column out emptied a live copy](wider-rule-empties-table.md)
+- [A cache kept entries whose changes had passed it by](cache-misses-changes.md)
+- [Redis went back to older data behind a proxy, and the watermark went on](older-redis-behind-a-proxy.md)
+- [Two stores shared one watermark in Redis](two-stores-share-a-redis-watermark.md)
+- [Redis read all its remembered deletes at each flush](redis-reads-all-deletes.md)
+- [A cache that was full was not invalidated](full-cache-is-not-invalidated.md)
+- [The remedy for a renamed key stopped a Redis sink again](respelled-pattern-stops-redis.md)
+- [A shard of OpenSearch that was given up stayed empty under the watermark](emptied-shard-under-a-watermark.md)
+- [A restored index kept a dropped table's documents](restored-index-keeps-dropped-table.md)
+- [A deleted index went unnoticed while the watermark stood still](deleted-index-unnoticed.md)
+- [OpenSearch refused every row for a fault of the index](index-fault-refuses-every-row.md)
+- [A column with a dot in its name lost its fractions in OpenSearch](dotted-column-loses-fractions.md)
+- [An OpenSearch that came back empty was never filled again](empty-opensearch-is-never-refilled.md)
+- [A limit on requests stalled OpenSearch](request-limit-stalls-opensearch.md)
+- [Idle indexes stalled a distant OpenSearch](idle-indexes-stall-opensearch.md)
+- [Over 1,000 refused rows of a table ended the watermark](1001-refused-rows-end-the-watermark.md)
+- [A deleted subscription's refused row withheld its successor's watermark](successor-inherits-refused-row.md)
+- [A copy that lacked a refused row looked whole](dead-letter-leaves-copy-green.md)
+- [A paused, late or moved subscription lost its destination to another](living-owner-counts-as-gone.md)
+- [A retrying sink sent a column after it was withheld](retrying-sink-sends-withheld-column.md)
+- [A dead letter had a column that was dropped](dead-letter-has-dropped-column.md)
+- [`verify` failed Redis and OpenSearch after a column was added or moved](verify-fails-after-added-column.md)
+- [`verify` of large rows took a puller past its memory](verify-reads-a-thousand-rows-at-once.md)
+- [`verify` did not say what it had passed over](verify-hides-what-it-skips.md)
+
 ### The command line and HTTP
 
 - [`check` failed a sound store for a DDL](check-fails-at-converted-column.md)

@@ -229,3 +229,27 @@ func (c redisCase) stayAnArchive() {
 	_, err := must(sink.Parse("redis://"+c.redis.address+"?set=k:{key}")).Open(c.t.Context(), destination.Environment{}, sinktest.Part(2))
 	sinktest.Stops(c.t, err, "--skip delete")
 }
+
+// The table is still owed when it gets a route, and a row has gone ahead of the position.
+func (c redisCase) routeInASnapshot() {
+	part, rescans := sinktest.Part(1), 0
+	sinktest.Owe(&part, func() keys.Set { return keys.Set{keys.Everything} })
+	part.Rescan = func(context.Context, keys.Set) error {
+		rescans++
+		return nil
+	}
+	w := c.openBare("set=k:{table}:{key}", part)
+	check(c.t, errors.Join(w.Define(sinktest.Listing(sinktest.Table(1, "a"))), w.put(sinktest.Row(1, 1, "", 9))))
+	routed := sinktest.Listing(sinktest.Table(1, "routed"))
+	for err := destination.ErrChanged; err != nil; err = w.Define(routed) {
+		if !errors.Is(err, destination.ErrChanged) || rescans > 1 {
+			c.t.Fatal(err)
+		}
+		w = c.openBare("set=k:{table}:{key}", part)
+		w.Begin(uint64(1 + rescans))
+	}
+	await(c.t, "there is a watermark", func() bool { return w.reach(uint64(1+rescans), 10) != nil || c.redis.watermark(part.Name) == 10 })
+	if got := c.redis.keys("k:*"); len(got) > 0 {
+		c.t.Errorf("Redis keeps %q", got)
+	}
+}
