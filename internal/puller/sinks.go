@@ -174,8 +174,8 @@ func (c sinkCatalog) Delivers(ctx context.Context, name string, id uint64) (bool
 	return err == nil && sub.ID == id && sinkOf(sub).URI != "", err
 }
 
-func (c sinkCatalog) ClaimedElsewhere(ctx context.Context, name string, id uint64) (bool, error) {
-	return c.Owner.ClaimedElsewhere(ctx, name, id)
+func (c sinkCatalog) FindClaim(ctx context.Context, name string, id uint64) (known, elsewhere bool, _ error) {
+	return c.Owner.FindClaim(ctx, name, id)
 }
 
 func (c sinkCatalog) Standing(s sink.Sink, part int, session uint64) (sink.Standing, error) {

@@ -69,8 +69,8 @@ type Catalog interface {
 	Knows(ctx context.Context, name string, id uint64) (bool, error)
 	// Delivers is a destination.Part's.
 	Delivers(ctx context.Context, name string, id uint64) (bool, error)
-	// ClaimedElsewhere is a destination.Part's.
-	ClaimedElsewhere(ctx context.Context, name string, id uint64) (bool, error)
+	// FindClaim is a destination.Part's.
+	FindClaim(ctx context.Context, name string, id uint64) (known, elsewhere bool, _ error)
 	// Standing returns, from a cache, how far every part has come. It fails with ABORTED unless session owns the part.
 	Standing(sink Sink, part int, session uint64) (Standing, error)
 	// Followed asks etcd for the sink's keys, and returns with them those that other sinks deliver to its destination.

@@ -7,6 +7,6 @@
 **Cause.** An owner counted as gone if its position was a minute or two old, if it had no session, or if this cluster had a tombstone of it.
 
 **Fix.** The ledger decides: an owner lives while another cluster has the claim of that name and id. The limits on lag are deleted. If that cluster is gone for good, `create --claim` and a delete release the claim, as the error says.
-Another store's claims are in another ledger, so a replica still takes such an owner for gone unless it has a session.
+An owner whose name the ledger has never had may be another store's, and is refused with a like remedy. A replica does not record its store, so a paused subscription of another store still counts as gone if this store has had one of the same name.
 
 **Test.** `destination.TestAnOwnerIsGoneOnlyOnceItsClaimIsReleased`, and `catalog.TestASubscriptionOfAnotherClusterLivesUntilItsClaimIsReleased`.

@@ -24,9 +24,12 @@ func TestASubscriptionOfAnotherClusterLivesUntilItsClaimIsReleased(t *testing.T)
 	second := first.withNewEtcd()
 	expect := func(asker *world, id uint64, want bool) {
 		t.Helper()
-		if got := must(asker.Owner.ClaimedElsewhere(asker.ctx, "orders", id)); got != want {
-			t.Errorf("it is claimed elsewhere: %t", got)
+		if known, elsewhere, err := asker.Owner.FindClaim(asker.ctx, "orders", id); !known || elsewhere != want {
+			t.Errorf("it is known: %t, and claimed elsewhere: %t, with %v", known, elsewhere, err)
 		}
+	}
+	if known, _, err := second.Owner.FindClaim(second.ctx, "another", sub.ID); known || err != nil {
+		t.Errorf("a name that the store has never had is known: %t, with %v", known, err)
 	}
 	expect(second, sub.ID, true)
 	expect(second, sub.ID-1, false)

@@ -74,8 +74,8 @@ type Catalog struct {
 	Knows func(ctx context.Context, name string, id uint64) (bool, error)
 	// Delivers asks etcd whether this cluster has a subscription, with a sink. That may be paused or stopped.
 	Delivers func(ctx context.Context, name string, id uint64) (bool, error)
-	// ClaimedElsewhere asks the ledger whether another cluster of this store has a subscription.
-	ClaimedElsewhere func(ctx context.Context, name string, id uint64) (bool, error)
+	// FindClaim asks the ledger whether this store has had a subscription of some name, and whether another cluster has the one of that id.
+	FindClaim func(ctx context.Context, name string, id uint64) (known, elsewhere bool, _ error)
 	// Vouch must be asked before a Committer replaces its parts' positions. It fails
 	// if they show that rows are missing, and otherwise returns the position to put in their place.
 	Vouch func(Holdings) ([]byte, error)
@@ -151,7 +151,7 @@ func (p Part) CheckEpoch(epoch uint64) error {
 }
 
 // CheckOwnerIsGone fails until the owner of a table has released its claim. One that is paused, late or moved has not.
-// The ledger lacks another store's claims, so writing says that such an owner may be alive. One that this cluster has deleted may be slow to hang up.
+// writing gives away another store's subscription of a name that this store has too. One that this cluster has deleted may be slow to hang up.
 func (c Catalog) CheckOwnerIsGone(ctx context.Context, owner Source, writing bool, table, remedy string) error {
 	switch delivers, err := c.Delivers(ctx, owner.Name, owner.ID); {
 	case err != nil:
@@ -159,10 +159,13 @@ func (c Catalog) CheckOwnerIsGone(ctx context.Context, owner Source, writing boo
 	case delivers:
 		return Permanentf("%s belongs to the subscription %.128q, which still exists; %s", table, owner.Name, remedy)
 	}
-	switch claimed, err := c.ClaimedElsewhere(ctx, owner.Name, owner.ID); {
+	switch known, elsewhere, err := c.FindClaim(ctx, owner.Name, owner.ID); {
 	case err != nil:
 		return err
-	case claimed:
+	case !known:
+		return Permanentf("%s belongs to the subscription %.128q, which may be another store's; if it is gone, "+
+			"create one of that name here and delete that; or %s", table, owner.Name, remedy)
+	case elsewhere:
 		return Permanentf("%s belongs to the subscription %.128q, which another cluster has; delete it there, or if that cluster is gone, "+
 			"create one of that name here with --claim and delete that; or %s", table, owner.Name, remedy)
 	}

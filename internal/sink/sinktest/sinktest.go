@@ -34,15 +34,15 @@ func Part(session uint64) destination.Part {
 			return destination.Scope{Territory: keys.Share{Ranges: keys.Set{keys.Everything}}, Followed: keys.Set{keys.Everything}}
 		},
 		Catalog: destination.Catalog{
-			Confirm:          func(context.Context) error { return nil },
-			Epoch:            func() (uint64, error) { return 0, nil },
-			TakenUnscanned:   func(context.Context) (keys.Set, error) { return nil, nil },
-			NoteAllSeen:      func(context.Context) error { return nil },
-			Rescan:           func(context.Context, keys.Set) error { return nil },
-			Knows:            func(context.Context, string, uint64) (bool, error) { return false, nil },
-			Vouch:            func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
-			ClaimedElsewhere: func(context.Context, string, uint64) (bool, error) { return false, nil },
-			Delivers:         func(context.Context, string, uint64) (bool, error) { return false, nil },
+			Confirm:        func(context.Context) error { return nil },
+			Epoch:          func() (uint64, error) { return 0, nil },
+			TakenUnscanned: func(context.Context) (keys.Set, error) { return nil, nil },
+			NoteAllSeen:    func(context.Context) error { return nil },
+			Rescan:         func(context.Context, keys.Set) error { return nil },
+			Knows:          func(context.Context, string, uint64) (bool, error) { return false, nil },
+			Vouch:          func(destination.Holdings) ([]byte, error) { return []byte("voucher"), nil },
+			FindClaim:      func(context.Context, string, uint64) (_, _ bool, _ error) { return true, false, nil },
+			Delivers:       func(context.Context, string, uint64) (bool, error) { return false, nil },
 		},
 		Numbers: destination.Numbers{Reserve: func(context.Context, uint64) (func(context.Context, uint64), error) {
 			return func(context.Context, uint64) {}, nil
