@@ -273,7 +273,10 @@ var auditCases = map[string]func(*replica){
 		sinktest.PassRefused(&r.part)
 		a := r.audit(t, t.put(1, 1), t.put(2, 9))
 		a.prove()
-		a.expectMended(0)
+		key := string(t.put(2, 9).Key)
+		if proof := a.w.Proof(); proof.MendedRows != 0 || proof.Lacks != destination.DescribeLeftOut(r.part.Name, keys.Set{{Start: key, End: keys.Next(key)}}) {
+			r.Fatalf("got %+v, want only the row that was left out", proof)
+		}
 	},
 
 	"nor are rows that were skipped": func(r *replica) {

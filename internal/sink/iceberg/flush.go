@@ -30,7 +30,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		isLoaded := len(row.Ranges(t.IDs).Intersect(owed)) == 0
 		// Rows and values that new rules withhold must not wait for the reload.
 		isShown := caughtUp && t.definition != nil && !t.Lacking && (isLoaded || t.Narrowed)
-		t.Narrowed = t.Narrowed && !(isShown && isLoaded)
+		t.Narrowed = t.Narrowed && (!isShown || !isLoaded)
 		// An idle table gets a snapshot only to say that it has become whole.
 		t.isChanged = t.isChanged || len(t.added) > 0 || isShown && (t.Head.ID != t.Published || t.Head.Watermark == 0 && checkpoint.Watermark != 0)
 		if t.isShown, isWhole = isShown, isWhole && !t.Lacking; t.Lacking {

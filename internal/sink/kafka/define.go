@@ -117,7 +117,7 @@ func (w *tableWriter) losingRows(listed, vacated []int64, owed keys.Set) []int64
 	return slices.DeleteFunc(slices.Clone(listed), func(id int64) bool {
 		_, known := w.register.tables[id]
 		topic := w.tables.ByID[id].topic
-		return !topics[topic] && !moved.Overlaps(row.Range(id)) && !(known && owed.Overlaps(row.Range(id)))
+		return !topics[topic] && !moved.Overlaps(row.Range(id)) && (!known || !owed.Overlaps(row.Range(id)))
 	})
 }
 
