@@ -30,7 +30,7 @@ The first rewrite only gave each penalty a clock, and failed 20 days of 100. The
 
 | What the model showed | Change |
 |---|---|
-| A sliver on a dead puller was the fullest thing in the cluster, so no plan lowered the peak and nobody else was relieved. A hot key does the same | A plan is also taken if it cures one puller and harms none |
+| A sliver on a dead puller was the fullest thing in the cluster, so no plan lowered the peak and nobody else was relieved. A hot key does the same | A plan is also taken if it takes a tenth from one that is too full, and harms none |
 | Keys were offered only to the emptiest puller, which was often the slow one, with room for no gift | They go to the one that lacks the most |
 | An idle puller's unknown link was taken to be as thin as the thinnest | It is taken to carry what the busiest does |
 | One puller was short of CPU and another of its link, and neither resource's plan helped | One more plan goes by each puller's scarcest resource |

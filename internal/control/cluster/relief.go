@@ -286,13 +286,14 @@ func (r *relief) resources(c check, current layout.Layout, weigh scale, since ti
 			continue
 		}
 		resource := current.Measured(weigh(costs[kind]), usage)
-		owned := current.Owned(resource.Weights)
+		owned, slice := current.Owned(resource.Weights), resource.Weights.Total()/float64(layout.WantedSlices(len(r.pullers)))
 		for addr, h := range r.pullers {
 			switch penalty := h.penalty.since(since); {
-			case kind != capacity.CPU || penalty == 0:
-			case r.onlySlow(c, addr): // Nothing shows by how much the last relief fell short.
+			case owned[addr] < slice && (kind.In(h.room).GetOverCapacity() || kind == capacity.CPU && r.onlySlow(c, addr)):
+				resource.Shares[addr] = min(resource.Shares[addr], owned[addr]*(1-layout.ReliefShare)) // A quarter of so little could not be moved.
+			case kind == capacity.CPU && penalty > 0 && r.onlySlow(c, addr): // Nothing shows by how much the last relief fell short.
 				resource.Shares[addr] = min(resource.Shares[addr], owned[addr]/2)
-			default:
+			case kind == capacity.CPU && penalty > 0:
 				resource.Shares[addr] = min(resource.Shares[addr], max(penalty, owned[addr]))
 			}
 		}

@@ -73,9 +73,9 @@ func Even(plan Layout, pullers []string, resources ...Resource) Layout {
 	for _, r := range guides {
 		next := Rebalance(plan, r.Weights, pullers, r.Shares)
 		after := next.fullness(resources)
-		cured := slices.ContainsFunc(pullers, func(p string) bool { return before[p] > 1 && after[p] <= MaxPeakAfter })
+		helped := slices.ContainsFunc(pullers, func(p string) bool { return before[p] > 1 && after[p] <= MaxPeakAfter*before[p] })
 		harmed := slices.ContainsFunc(pullers, func(p string) bool { return after[p] > max(before[p], MaxPeakAfter) })
-		if peak(next) <= enough || cured && !harmed {
+		if peak(next) <= enough || helped && !harmed {
 			candidates = append(candidates, next)
 		}
 	}
