@@ -119,6 +119,9 @@ type Job struct {
 	// scan is nil unless it reads a snapshot.
 	scan *scan
 	err  error
+	// began is when it was made, and ownPriority what its lane then had.
+	began       time.Time
+	ownPriority queue.Priority
 
 	// A reader performs one read after another, since growing a new goroutine's stack costs as much as decoding a page.
 	readers           sync.WaitGroup
@@ -134,7 +137,7 @@ type Job struct {
 
 // NewJob returns a job that has not started.
 func (p *Pool) NewJob(request Request) *Job {
-	j := &Job{pool: p, request: request, started: make(chan *read), finished: make(chan *read)}
+	j := &Job{pool: p, request: request, started: make(chan *read), finished: make(chan *read), began: time.Now(), ownPriority: request.Lane.Priority}
 	j.meanBytes = min(cmp.Or(p.lastMeanBytes.Load(), minPageBytes), minPageBytes)
 	if snapshot, ok := request.Source.(*Snapshot); ok {
 		j.scan = newScan(j, snapshot)

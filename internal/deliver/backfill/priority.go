@@ -89,10 +89,13 @@ func (j *Job) followPriority() {
 	if j.outranked = j.pool.outranked(j.request.Lane); j.outranked && !was {
 		j.routes.recall()
 	}
-	if j.request.Priority == nil {
-		return
+	priority := j.ownPriority
+	if j.Aged() {
+		priority = queue.Aged
+	} else if j.request.Priority != nil {
+		priority = j.request.Priority()
 	}
-	if lane, priority := &j.request.Lane, j.request.Priority(); priority != lane.Priority {
+	if lane := &j.request.Lane; priority != lane.Priority {
 		if j.competing.Load() {
 			j.pool.newcomers[lane.Priority.Index()].Add(-1)
 			j.pool.newcomers[priority.Index()].Add(1)

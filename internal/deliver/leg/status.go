@@ -182,7 +182,11 @@ func (l *leg) obstacle() (what string, heldBack bool) {
 	case hindrances[atLogDisk] > 0:
 		return "its turn to read old changes from the disk of puller " + l.service.config.Self, false
 	case job != nil:
-		return job.WaitingFor()
+		what, heldBack = job.WaitingFor()
+		if pacing := job.Pacing(func(set keys.Set) uint64 { return l.service.config.Feed.Count(set).Total }); pacing != "" {
+			what += " (" + pacing + ")"
+		}
+		return what, heldBack
 	}
 	return "", false
 }

@@ -27,11 +27,11 @@ func snapshotTurn(sub *catalog.Subscription) turn {
 	return turn{ticket.Lane(), ticket.Rank()}
 }
 
-// priority is the subscription's, unless the leg's snapshot has aged.
+// priority is the subscription's, unless the leg's snapshot or replay has aged.
 func (l *leg) priority() queue.Priority {
 	sub := l.sub.Load()
 	l.aging.Do(func() { l.aged.Store(l.status.isScanning() && l.forecast().Aged) })
-	if l.aged.Load() {
+	if replay := l.status.history.Load(); l.aged.Load() || replay != nil && replay.Aged() {
 		return queue.Aged
 	}
 	return sub.Ticket().Priority
