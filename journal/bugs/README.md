@@ -1014,6 +1014,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### TiDB's imports, restores and flashbacks
 
+- [A table that a restore brought back was listed beside the dropped one](restored-table-listed-twice.md)
 - [One damaged record of an import stopped every table](damaged-import-record-stalls-all-tables.md)
 - [A restore that had ended waited for every shard of the store](ended-restore-waits-for-unrelated-shard.md)
 - [A column that a flashback brought back stayed empty](flashback-leaves-column-empty.md)

@@ -21,6 +21,8 @@ Its snapshot deleted all three of the live rows, and the live sink stopped. So i
 
 A Kafka sink now takes [a tombstone as proof](twin-store-inherits-old-topic.md) that a predecessor was of the same store. That was weighed here too, and not built. It does not show that the owner is gone, and the manual's step leaves none.
 
+The ledger has since answered half of the first reason: it shows that a namesake of the same store is gone. That was weighed, and not built. A place does not record its store, so a staging store's namesake would still pass, and the fourth reason stands in any case.
+
 An option that gives the operator's word would be no shorter than emptying the place, which gives it already.
 The manual's step now says so, and the import's hint names its own remedies.
 

@@ -10,6 +10,8 @@
 It failed `TestABackupIsWholeAtItsRestoresEndThoughAcknowledgementsWereLost`. At the restore's end an empty marker stood in the place of the backup's, and a reader who then passed that number would miss its rows. If the sink is paused or moved, it stays there.
 The wait loses nothing, so it was kept.
 
+[A floor in the ledger](unlisted-files-outlast-lost-etcd.md) would not help either. It shows only that the folder is behind, as it also is in the midst of a restore.
+
 **To avoid it.** Once the restore is over, delete the marker. The sink then goes on by itself.
 
 **Test.** `files.TestALateMarkerAboveARestoredChainGoesThoughAcknowledgementsWereLost` is expected to fail. It also checks that remedy.

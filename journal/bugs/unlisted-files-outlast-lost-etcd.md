@@ -10,6 +10,8 @@
 It lost rows in the order of `TestABackupIsWholeAtItsRestoresEndThoughAcknowledgementsWereLost`, which brings a file before its intent. That folder is just what a crash leaves, and etcd knows no more, so any rule that deletes in one case does so in the other.
 Waiting an hour would only make the loss rarer, since nothing tells the sink when a restore is over.
 
+Keeping a floor in the ledger, beside each ceiling, was weighed later and not built. The doubt is about the one number after the last acknowledgement, so only the exact acknowledgement would settle it. That is a second write to PD's etcd for each marker, and is lost too if the catalog is in that etcd.
+
 **To avoid it.** Once the sink delivers again and no restore is under way, delete the files that the marker of their number does not list.
 
 **Test.** `files.TestACrashsUnlistedFilesGoThoughAcknowledgementsWereLost` is expected to fail.

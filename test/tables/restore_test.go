@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -98,6 +99,50 @@ func renameByRestore(t *testing.T, firstName string, date func(im *importer, ear
 		return fmt.Errorf("the copy holds %q", got)
 	}
 	return nil
+}
+
+func TestARestoredTableIsNotListedBesideTheOneThatItReplaces(t *testing.T) {
+	const restored = target + 2
+	for name, isBeforePosition := range map[string]bool{"dated before the position": true, "dated after it": false} {
+		t.Run(name, func(t *testing.T) {
+			im := startTiDB(t)
+			f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "busy", Tables: []string{"shop.busy"}}).passes(im.now())
+			f.stop()
+			date := im.now()
+			if isBeforePosition {
+				date = backupTS
+			}
+			droppedTS := im.define(busy, "busy", `,"state":0`)
+			await(t, "a restore's record would begin after the drop", func() bool { return tso.Sub(im.now(), droppedTS) > 6*time.Second })
+			end := must(im.control.RegisterTask(t.Context(), "restore"))
+			im.awaitRecord("the last id", func(r imports.Record) bool { return r.Surveyed })
+			key, definition := definitionOf(restored, "busy", "")
+			check(t, im.control.Ingest(t.Context(), date, map[string]string{key: definition}))
+			im.ingest(backupTS, restored, 2)
+			check(t, end())
+			until := im.awaitRecord("the restore's end", func(r imports.Record) bool { return r.Until != 0 }).Until
+			im.killPullers(0, 1)
+			im.startPullers(0, 1)
+			stream := must(im.api.Subscribe(t.Context(), "busy", client.Options{Peek: true, LastWatermark: 1}))
+			defer stream.Close()
+			listed := map[int64]bool{}
+			for reached := uint64(0); reached <= until; {
+				event := must(stream.Next(t.Context()))
+				for _, table := range event.Tables {
+					listed[table.Id] = true
+				}
+				for _, c := range event.TableChanges {
+					listed[c.Before.GetId()], listed[c.After.GetId()] = false, true
+				}
+				if reached = max(reached, event.Watermark); listed[busy] && listed[restored] {
+					t.Fatalf("at %d it has two tables of one name", reached)
+				}
+			}
+			if !listed[restored] {
+				t.Error("at the restore's end it lacks the table")
+			}
+		})
+	}
 }
 
 // awaitRecord returns a task's record once that is in some state.

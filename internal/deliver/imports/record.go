@@ -78,6 +78,9 @@ func (r *Record) MayDefine() bool {
 
 func (r *Record) isRestore() bool { return strings.HasPrefix(r.Source, restorePrefix) }
 
+// LastIDBefore returns LastID, if the store has told of it.
+func (r *Record) LastIDBefore() (id int64, isKnown bool) { return r.LastID, r.LastID > leastID }
+
 // needsSurvey is false for IMPORT INTO, whose job names its table.
 func (r *Record) needsSurvey() bool { return r.IsTask() && !strings.HasPrefix(r.Source, jobPrefix) }
 

@@ -126,6 +126,21 @@ func (s *Schema) Load(key, value []byte) (addedBytes int64) {
 	return addedBytes
 }
 
+// Unload takes the tables that TiDB numbered after lastID out of the snapshot.
+func (s *Schema) Unload(lastID int64) {
+	for _, d := range s.databases {
+		maps.DeleteFunc(d.tables, func(id int64, _ *Definition) bool { return isGivenAfter(id, lastID) })
+	}
+}
+
+// DefinesAfter reports whether key is that of a table which TiDB numbered after lastID.
+func DefinesAfter(key []byte, lastID int64) bool {
+	p, _ := parseKey(key)
+	return isGivenAfter(p.table, lastID)
+}
+
+func isGivenAfter(id, lastID int64) bool { return lastID < id && id <= MaxGivenID }
+
 // Loaded ends the snapshot, and returns its tables.
 func (s *Schema) Loaded() []*Definition {
 	s.shareAll()
