@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -50,27 +51,69 @@ func (i Identity) Credentials(env destination.Environment) (*credentials.Credent
 		if !env.AWSRole {
 			return nil, errors.New("the URI has no access-key and secret-access-key, and the process was started without --sink-aws-role")
 		}
-		own = credentials.New(&credentials.IAM{Client: client, Endpoint: roleEndpoint()})
+		endpoint, err := roleEndpoint()
+		if err != nil {
+			return nil, err
+		}
+		own = credentials.New(&lasting{Provider: &credentials.IAM{Client: client, Endpoint: endpoint}})
 	}
 	if i.roleARN == "" {
 		return own, nil
 	}
-	region := cmp.Or(os.Getenv("AWS_REGION"), "us-east-1")
-	return credentials.New(&assumed{own: own, STSAssumeRole: credentials.STSAssumeRole{
-		Client: client, STSEndpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_STS"), "https://sts."+region+".amazonaws.com"),
-		Options: credentials.STSAssumeRoleOptions{RoleARN: i.roleARN, ExternalID: i.externalID, RoleSessionName: "fairfeed", Location: region},
-	}}), nil
+	return credentials.New(&lasting{Provider: &assumed{own: own, STSAssumeRole: credentials.STSAssumeRole{
+		Client: client, STSEndpoint: stsEndpoint(),
+		Options: credentials.STSAssumeRoleOptions{RoleARN: i.roleARN, ExternalID: i.externalID, RoleSessionName: "fairfeed", Location: region()},
+	}}}), nil
 }
 
-// roleEndpoint is empty unless the environment replaces the usual one. The library has one field for whichever it asks.
-func roleEndpoint() string {
+func region() string {
+	return cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1")
+}
+
+func stsEndpoint() string {
+	usual := "https://sts." + region() + ".amazonaws.com"
+	if strings.HasPrefix(region(), "cn-") {
+		usual += ".cn"
+	}
+	return cmp.Or(os.Getenv("AWS_ENDPOINT_URL_STS"), os.Getenv("AWS_ENDPOINT_URL"), usual)
+}
+
+// roleEndpoint is empty for the library's usual one. The library has one field for whichever it asks.
+func roleEndpoint() (string, error) {
 	switch {
 	case os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "":
-		return os.Getenv("AWS_ENDPOINT_URL_STS")
+		return stsEndpoint(), nil
 	case os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI")+os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI") != "":
-		return ""
+		return "", nil
+	case strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true"):
+		return "", errors.New("the URI has no access-key and secret-access-key, and AWS_EC2_METADATA_DISABLED forbids the machine's role")
 	}
-	return os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT")
+	return os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT"), nil
+}
+
+// renewalPause keeps requests from each waiting for a service that is down.
+const renewalPause = 30 * time.Second
+
+// lasting goes on with credentials that are still good when their renewal fails, which is first tried at 80% of their life.
+type lasting struct {
+	credentials.Provider
+	last    credentials.Value
+	retryAt time.Time
+}
+
+func (l *lasting) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	isGood := func() bool { return time.Until(l.last.Expiration) > callTimeout }
+	if isGood() && time.Now().Before(l.retryAt) {
+		return l.last, nil
+	}
+	value, err := l.Provider.RetrieveWithCredContext(cc)
+	if err == nil {
+		l.last = value
+	} else if isGood() {
+		l.retryAt = time.Now().Add(renewalPause)
+		return l.last, nil
+	}
+	return value, err
 }
 
 // assumed signs each request for a role with credentials that may have been renewed themselves.

@@ -1,8 +1,13 @@
 package aws
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -54,4 +59,50 @@ func TestNoRoleIsUsedWithoutLeave(t *testing.T) {
 	sinktest.Must(t, err)
 	_, err = source.GetWithContext(nil)
 	sinktest.Fails(t, err, "assuming forbidden")
+}
+
+func TestTheEnvironmentChoosesWhereCredentialsComeFrom(t *testing.T) {
+	awsmock.Start(t)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	_, err := Identity{}.Credentials(destination.Environment{AWSRole: true})
+	sinktest.Fails(t, err, "AWS_EC2_METADATA_DISABLED")
+	t.Setenv("AWS_ENDPOINT_URL_STS", "")
+	t.Setenv("AWS_REGION", "")
+	t.Setenv("AWS_DEFAULT_REGION", "cn-north-1")
+	if got := stsEndpoint(); got != "https://sts.cn-north-1.amazonaws.com.cn" {
+		t.Error("China's STS is", got)
+	}
+	if t.Setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1"); stsEndpoint() != "http://127.0.0.1:1" {
+		t.Error("AWS_ENDPOINT_URL is ignored")
+	}
+}
+
+// onceOnly issues credentials for an hour, and then fails.
+type onceOnly struct {
+	credentials.IAM
+	calls int
+}
+
+func (p *onceOnly) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	if p.calls++; p.calls > 1 {
+		return credentials.Value{}, errors.New("the service is down")
+	}
+	p.SetExpiration(time.Now().Add(time.Hour), credentials.DefaultExpiryWindow)
+	return credentials.Value{AccessKeyID: "first", Expiration: time.Now().Add(time.Hour)}, nil
+}
+
+func TestCredentialsOutlastAFailedRenewalUntilTheyExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		provider := new(onceOnly)
+		source := credentials.New(&lasting{Provider: provider})
+		for _, pause := range []time.Duration{0, 50 * time.Minute, time.Second} {
+			time.Sleep(pause)
+			if value, err := source.GetWithContext(nil); err != nil || value.AccessKeyID != "first" || provider.calls > 2 {
+				t.Fatalf("got %v, %v after %d calls", value, err, provider.calls)
+			}
+		}
+		time.Sleep(10 * time.Minute)
+		_, err := source.GetWithContext(nil)
+		sinktest.Fails(t, err, "the service is down")
+	})
 }
