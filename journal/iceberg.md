@@ -29,6 +29,33 @@ The file sink gave the trial's lake 4,183 files in 17 minutes, and a rule that e
 - **An idle table that somebody removed** stayed missing under a moving watermark, until its next write. Each is now inspected at every sixth flush.
 - **A column named `_file`** broke Spark's `SELECT *`. Reserved names get a further `_`.
 
+## What a second look changed
+
+[The bugs](bugs/README.md#iceberg) had three roots: publication was neither fenced nor checked, a sweep took what it could not read for absent, and the sink knew only two catalogs.
+
+| Choice | Alternatives, and why not |
+|---|---|
+| **Load, list the states, commit** | Comparing checkpoints fails after a seek back, and for a drop. Asking etcd misses a successor in another cluster, and would stop commits while etcd is down |
+| **A reload's snapshot has no parent** | Entries for the removed files would give a changelog with no break. But the current snapshot would then lead to withheld rows and their bounds, and the sink would have to read whatever a stranger had left |
+| **A file's number is judged against the last state** | Numbering the states by the clock would outgrow the integer of a Hadoop catalog, whose versions now begin at that number |
+| **The state keeps format 1** | A flag for "never offered to the catalog" would not have freed the sinks that are stuck already |
+
+Dating the tag's snapshot by its rows was the first idea for joins, and is not enough: from memory, catalogs built on iceberg-rust refuse a snapshot that is a minute too old.
+
+These differences from the specification, and these suspicions, are left:
+
+| What | Why |
+|---|---|
+| Decimals are 8 or 16 fixed bytes, where the specification has integers and the fewest bytes | Spark and PyIceberg read them. The last release would misread the new files in a rolling upgrade, so it needs a new format |
+| Every operation is `overwrite`, so a read of appends alone gives nothing | A compaction shares its snapshot with new rows. Calling the others `append` would give such a reader only some rows |
+| A manifest's header calls its schema 0 | The catalog numbers a schema only later. Readers use the schema beside it |
+| A catalog's `overrides.uri` and its own `location` are ignored | The first would send the token to a host that the URI does not name. Paths are absolute, so the second affects only readers who take credentials from the catalog, and they get an error |
+| A tag that is made between a load and its commit can go with an expiring snapshot | The protocol can assert only names that are known |
+| A branch's own retention is ignored, but for its age | Its last snapshot stays |
+| A partition field or a sort order that somebody adds can spoil the metadata once the source drops that column | Not run. By reading it gives an error and no wrong rows, and a drop of the table mends it |
+| PyIceberg fails a filter on a column that was widened to `long`, and `inspect.entries()` | Both are errors, and the specification allows what the sink writes |
+| A table that goes while the states are deleted stays in the catalog | Nothing then says that it was this subscription's |
+
 ## Measured
 
 One run each, on cores that others kept busy (a load of 55 to 230 on 32), to a local folder. The process both pulls and writes. Rows have 200 bytes, and `verify` found each copy equal.

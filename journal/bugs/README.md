@@ -707,6 +707,28 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [The manual let a folder with a live table's rows be deleted](dropped-tables-folder-has-live-rows.md)
 - [An upgraded table that began with no snapshot read as whole once some keys had been scanned](upgraded-table-without-snapshot-reads-whole.md)
 
+### Iceberg
+
+- [A frozen owner took Iceberg's tables back when it woke](woken-owner-takes-iceberg-back.md)
+- [A rollback of an Iceberg table went unnoticed after a restart](iceberg-rollback-unnoticed.md)
+- [An Iceberg table whose columns somebody had altered passed `verify`](altered-iceberg-table-passes-verify.md)
+- [Iceberg kept a withheld column under its tag, and through a replay](iceberg-tag-keeps-withheld-column.md)
+- [A dropped Iceberg table kept its files once the states had been deleted](deleted-states-spare-old-files.md)
+- [Iceberg's sweep removed the files of live snapshots](iceberg-sweep-removes-live-files.md)
+- [An Iceberg table that was dropped while it loaded was shown without its files](iceberg-shows-missing-files.md)
+- [Time travel in a folder landed on an older, tagged snapshot](iceberg-time-travel-lands-on-tag.md)
+- [A new table was empty in a REST catalog until its first commit](new-iceberg-table-appears-empty.md)
+- [`_fairfeed_exact` gave a value to the wrong column after a rename](exact-values-keep-old-names.md)
+- [Spark's changelog of an Iceberg table missed the rows that a reload removed](iceberg-changelog-misses-removed-rows.md)
+- [The manual's join of Iceberg tables could pick a compacted snapshot](iceberg-join-picks-compacted-snapshot.md)
+- [Iceberg's tag trailed a table that was idle, or only had inserts](iceberg-tag-trails-idle-table.md)
+- [A name that the catalog refused, or had already, stopped an Iceberg sink for good](refused-name-stops-iceberg-for-good.md)
+- [Iceberg never passed a bucket that was throttled, slow or behind a limit](iceberg-ignores-pace.md)
+- [Wide Iceberg tables took a process past its memory](wide-iceberg-tables-pass-memory.md)
+- [The Iceberg sink relied on what only some REST catalogs do](iceberg-relies-on-one-catalog.md)
+- [An Iceberg commit lost what others had set, used field ids again, and expired the tag's snapshot early](iceberg-commit-loses-metadata.md)
+- [AWS roles ignored some of the environment, and failed at an early renewal](aws-roles-ignore-environment.md)
+
 ### What the sinks delete, and vouch for
 
 - [A snapshot after a change of key left Redis and OpenSearch empty](sweep-takes-the-snapshot.md)

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net/url"
 	"path"
@@ -44,6 +45,66 @@ func ParsePlace(uri *url.URL, params *destination.Params) (func(destination.Envi
 		}
 		return p.(Place), nil
 	}, err
+}
+
+// patientTries span about 20 s. A new attempt then reads the secrets again.
+const patientTries = 8
+
+// Patient returns a place that repeats each call which the bucket may take later, and reports the failures.
+// A commit has several calls for each table, so under throttling some call of every attempt would fail.
+func Patient(p Place, report func(error)) Place { return patient{p, report} }
+
+type patient struct {
+	Place
+	report func(error)
+}
+
+func (p patient) repeat(ctx context.Context, call func() error) error {
+	for tries := 1; ; tries++ {
+		err := call()
+		if !errors.Is(err, errUnavailable) || tries == patientTries {
+			return err
+		}
+		if p.report(err); !destination.Backoff.Sleep(ctx, tries) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (p patient) Create(ctx context.Context, name string, data []byte) error {
+	return p.repeat(ctx, func() error { return p.Place.Create(ctx, name, data) })
+}
+
+func (p patient) Replace(ctx context.Context, name string, data []byte) error {
+	return p.repeat(ctx, func() error { return p.Place.Replace(ctx, name, data) })
+}
+
+func (p patient) Remove(ctx context.Context, name string) error {
+	return p.repeat(ctx, func() error { return p.Place.Remove(ctx, name) })
+}
+
+func (p patient) List(ctx context.Context, folder, prefix string) (names []string, err error) {
+	err = p.repeat(ctx, func() error {
+		names, err = p.Place.List(ctx, folder, prefix)
+		return err
+	})
+	return names, err
+}
+
+func (p patient) Read(ctx context.Context, name string) (data []byte, err error) {
+	err = p.repeat(ctx, func() error {
+		data, err = p.Place.Read(ctx, name)
+		return err
+	})
+	return data, err
+}
+
+func (p patient) ReadRange(ctx context.Context, name string, offset, size int64) (data []byte, err error) {
+	err = p.repeat(ctx, func() error {
+		data, err = p.Place.ReadRange(ctx, name, offset, size)
+		return err
+	})
+	return data, err
 }
 
 // Probe tries each thing that a writer does.

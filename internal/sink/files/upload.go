@@ -116,7 +116,7 @@ func (w *cutter) storeAlone(c *change.Change) error {
 		file.Abandon()
 	} else {
 		w.into.Files[at].Bytes = w.rows.size()
-		err = w.to.finish(file, w.rows.size(), int(w.rows.size()))
+		err = Finish(w.to.ctx, w.to.chain.place, w.to.part, file, w.rows.size(), int(w.rows.size()))
 	}
 	if err != nil {
 		w.into.Files = w.into.Files[:at]
@@ -144,7 +144,7 @@ func (w *cutter) roll() error {
 		if large {
 			defer func() { <-w.to.large }()
 		}
-		err := w.to.finish(file, size, estimate)
+		err := Finish(w.to.ctx, w.to.chain.place, w.to.part, file, size, estimate)
 		if err != nil {
 			w.to.fail(err)
 		}
@@ -153,39 +153,39 @@ func (w *cutter) roll() error {
 	return context.Cause(w.to.ctx)
 }
 
-// finish outlasts an outage of the bucket. Starting again would lose all of the marker's
+// Finish outlasts an outage of the bucket. Starting again would lose all of the marker's
 // files, and a transaction or a debt may need longer than the bucket stays up.
 // Pace is told the file's estimate, since that is what its size is compared with, and compression may make it far smaller.
-func (w *writer) finish(file upload, size int64, estimate int) error {
+func Finish(ctx context.Context, p place, part destination.Part, file upload, size int64, estimate int) error {
 	began := time.Now()
-	err := file.Finish(w.ctx)
+	err := file.Finish(ctx)
 	for failures, whileUp := 1, 0; errors.Is(err, errUnavailable); failures++ {
 		if whileUp == mostFailuresWhileUp {
 			file.Abandon()
-			w.part.Pace.Failed(estimate)
+			part.Pace.Failed(estimate)
 			return fmt.Errorf("%w: %w", errMayBeTooLarge, err)
 		}
-		w.part.Report(err)
-		if !destination.Backoff.Sleep(w.ctx, failures) {
+		part.Report(err)
+		if !destination.Backoff.Sleep(ctx, failures) {
 			file.Abandon()
-			return context.Cause(w.ctx)
+			return context.Cause(ctx)
 		}
-		if whileUp++; probe(w.ctx, w.chain.place) != nil {
+		if whileUp++; probe(ctx, p) != nil {
 			whileUp = 0
 		}
 		began = time.Now()
-		err = file.Finish(w.ctx)
+		err = file.Finish(ctx)
 	}
 	switch {
 	case err == nil:
-		w.part.Pace.Succeeded(estimate, time.Since(began), timeoutFor(size))
-	case w.ctx.Err() != nil: // The failure is another file's.
+		part.Pace.Succeeded(estimate, time.Since(began), timeoutFor(size))
+	case ctx.Err() != nil: // The failure is another file's.
 	case errors.Is(err, context.DeadlineExceeded):
-		w.part.Pace.TimedOut(estimate)
+		part.Pace.TimedOut(estimate)
 	case errors.Is(err, errTooLarge):
-		w.part.Pace.TooLarge(estimate)
-	case probe(w.ctx, w.chain.place) == nil:
-		w.part.Pace.Failed(estimate)
+		part.Pace.TooLarge(estimate)
+	case probe(ctx, p) == nil:
+		part.Pace.Failed(estimate)
 		return fmt.Errorf("%w: %w", errMayBeTooLarge, err)
 	}
 	return err

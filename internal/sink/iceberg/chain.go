@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ const keptLinks = 10
 
 var errDisplaced = errors.New("another writer has committed meanwhile")
 
-// chain is files numbered from 1, of which the last counts. Of the writers who have read one link, one adds the next.
+// chain is numbered files, of which the last counts. Of the writers who have read one link, one adds the next.
 type chain struct {
 	place                  files.Place
 	folder, prefix, suffix string
@@ -52,21 +53,26 @@ func (c chain) last(ctx context.Context) (number uint64, data []byte, _ error) {
 	return number, data, err
 }
 
+func lastOf(numbers []uint64) uint64 {
+	if len(numbers) == 0 {
+		return 0
+	}
+	return numbers[len(numbers)-1]
+}
+
 // add removes old links. So a writer who has slept may find its number free again, and must also find it the last.
-func (c chain) add(ctx context.Context, number uint64, data []byte) error {
+// It returns the number of the link before, or 0.
+func (c chain) add(ctx context.Context, number uint64, data []byte) (previous uint64, _ error) {
 	if err := c.place.Create(ctx, c.name(number), data); errors.Is(err, fs.ErrExist) {
-		return errDisplaced
+		return 0, errDisplaced
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	numbers, err := c.numbers(ctx)
-	if err != nil {
-		return err
+	if err != nil || lastOf(numbers) != number {
+		return 0, cmp.Or(err, errDisplaced)
 	}
-	if len(numbers) == 0 || numbers[len(numbers)-1] != number {
-		return errDisplaced
-	}
-	return c.remove(ctx, numbers[:max(len(numbers)-keptLinks, 0)])
+	return lastOf(numbers[:len(numbers)-1]), c.remove(ctx, numbers[:max(len(numbers)-keptLinks, 0)])
 }
 
 func (c chain) remove(ctx context.Context, numbers []uint64) error {

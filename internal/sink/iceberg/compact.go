@@ -20,6 +20,8 @@ const (
 	fanIn = 16
 	// A file under tinyBytes is merged with any other, however much smaller.
 	tinyBytes = 1 << 20
+	// A reader or a writer holds a row group of up to groupBytes, and about columnBytes for each column, however few its rows.
+	groupBytes, columnBytes = 4 << 20, 16 << 10
 )
 
 var (
@@ -121,8 +123,8 @@ func (l *lake) findDead(ctx context.Context, c contents, group []*file, void key
 	return dead, nil
 }
 
-// mergeDeletes leaves at most fanIn files, so that each data file's keys are read once however far behind compaction is.
-func (f folder) mergeDeletes(ctx context.Context, deletes []*file) ([]*file, error) {
+// mergeDeletes leaves at most fanIn files but for full ones, so that each data file's keys are read once however far behind compaction is.
+func (f folder) mergeDeletes(ctx context.Context, deletes []*file) (full []*file, _ error) {
 	for len(deletes) > fanIn {
 		newest := slices.MaxFunc(deletes[:fanIn], func(a, b *file) int { return cmp.Compare(a.sequence, b.sequence) })
 		out := f.newCutter(ctx, mergedKeyColumns, contentKeys, newest.sequence)
@@ -135,9 +137,10 @@ func (f folder) mergeDeletes(ctx context.Context, deletes []*file) ([]*file, err
 		})); err != nil {
 			return nil, err
 		}
-		deletes = slices.Concat(deletes[fanIn:], out.written)
+		last := len(out.written) - 1
+		full, deletes = append(full, out.written[:last]...), slices.Concat(deletes[fanIn:], out.written[last:])
 	}
-	return deletes, nil
+	return append(full, deletes...), nil
 }
 
 // resolve deletes by position the rows in void, and those that c deletes by key. It takes away the files that have no others.
@@ -218,18 +221,37 @@ func (f folder) compact(ctx context.Context, all []*file, columns []files.Column
 		return nil, err
 	}
 	for more := true; more; {
-		chosen := c.worthRewriting(f.fileBytes)
-		before := len(c.data)
-		for group := range slices.Chunk(chosen, fanIn) {
+		chosen := c.worthRewriting(int64(f.part.Pace.Size()))
+		before, groups := len(c.data), inGroups(chosen, len(columns), f.jobBytes())
+		for _, group := range groups {
 			written, err := f.rewrite(ctx, c, group, columns, sequence)
 			if err != nil {
 				return nil, err
 			}
 			c.data = append(slices.DeleteFunc(c.data, func(data *file) bool { return slices.Contains(group, data) }), written...)
 		}
-		more = len(chosen) > fanIn && len(c.data) < before
+		more = len(groups) > 1 && len(c.data) < before
 	}
 	return c.files(), nil
+}
+
+// readerBytes is about what a cursor holds of a file.
+func readerBytes(fileBytes int64, columns int) int {
+	return int(min(fileBytes, groupBytes)) + columnBytes*columns
+}
+
+// inGroups divides files into those that are read side by side: as many as fit in some bytes, but from two to fanIn.
+func inGroups(all []*file, columns, bytes int) (groups [][]*file) {
+	for len(all) > 0 {
+		count := 0
+		for left := bytes; count < min(len(all), fanIn); count++ {
+			if left -= readerBytes(all[count].Bytes, columns); left < 0 && count >= 2 {
+				break
+			}
+		}
+		groups, all = append(groups, all[:count]), all[count:]
+	}
+	return groups
 }
 
 func (f folder) rewrite(ctx context.Context, c contents, group []*file, columns []files.Column, sequence int64) ([]*file, error) {

@@ -27,7 +27,7 @@ type frozen struct {
 }
 
 func (c *config) Freeze(ctx context.Context, env destination.Environment, source destination.Source, _ *scratch.Disk) (destination.Copy, error) {
-	l, err := c.connect(ctx, env, false)
+	l, err := c.connect(ctx, env, destination.Part{}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -46,16 +46,20 @@ func (c *config) Freeze(ctx context.Context, env destination.Environment, source
 	return f, nil
 }
 
-// checkShown fails unless readers get the table's head, or a later one of the sink's.
+// checkShown fails unless readers get the table's head, or a later one of the sink's, with the columns that the sink gave it.
 func (f *frozen) checkShown(e *entry) error {
 	m, err := f.loadOwn(f.ctx, e.name)
-	isLater := func(s snapshot) bool {
-		return s.ID == m.shown() && s.Sequence > f.state.Sequence && s.Summary[checkpointSummary] != ""
+	if err != nil {
+		return err
 	}
-	if err == nil && m.shown() != e.Head.ID && (!m.has(e.Head.ID) || !slices.ContainsFunc(m.Snapshots, isLater)) {
-		return fmt.Errorf("the catalog does not show the sink's last snapshot of %s: %w", e.name, destination.ErrNotWhole)
+	if m.has(e.Head.ID) {
+		shown := m.snapshot(m.shown())
+		isLater := shown.Sequence > f.state.Sequence && shown.Summary[checkpointSummary] != ""
+		if (shown.ID == e.Head.ID || isLater) && m.schema(shown.Schema).equal(m.schema(m.CurrentSchema)) {
+			return nil
+		}
 	}
-	return err
+	return fmt.Errorf("the catalog does not show the sink's last snapshot of %s, with its columns: %w", e.name, destination.ErrNotWhole)
 }
 
 func (f *frozen) Checkpoints() []destination.Checkpoint {
@@ -69,13 +73,16 @@ func (f *frozen) Expect(c *change.Change, table *fairfeedv1.Table, values []row.
 	return entryOf(table, f.converters[table.Id].convert(c.Key, values), &f.content)
 }
 
-// entryOf leaves out exactColumn, which has the columns' names as they were when the row was written.
+// entryOf sorts the names in exactColumn, since the columns may have been in another order when the row was written.
 func entryOf(table *fairfeedv1.Table, values []parquet.Value, content *[]byte) destination.Entry {
 	*content = (*content)[:0]
 	for _, v := range values[:len(values)-2] {
 		start := len(*content)
 		*content = append(v.AppendBytes(*content), byte(v.Kind()))
 		*content = binary.AppendUvarint(*content, uint64(len(*content)-start))
+	}
+	if exact := exactValues(values[len(values)-2]); exact != nil {
+		*content = append(*content, toJSON(exact)...)
 	}
 	return destination.Entry{Table: table, Key: values[len(values)-1].ByteArray(), Digest: destination.Digest(*content)}
 }

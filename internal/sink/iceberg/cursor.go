@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/fairfeed/fairfeed/internal/sink/files"
 )
@@ -139,6 +141,37 @@ func (r *columnReader) fill() error {
 		return io.ErrUnexpectedEOF
 	}
 	return err
+}
+
+var errHasExact = errors.New("the file has an exact value of that column")
+
+// findExact returns errHasExact if any row of a data file has a value in exactColumn under one of some names.
+// Of a file that has no exact values it reads only the footer.
+func (l *lake) findExact(ctx context.Context, f *file, names []string) error {
+	c, err := l.openCursor(ctx, f, exactColumn)
+	if err != nil || !slices.ContainsFunc(c.opened.Metadata().RowGroups, func(group format.RowGroup) bool {
+		return group.Columns[c.readers[0].index].MetaData.Statistics.NullCount < group.NumRows
+	}) {
+		return err
+	}
+	for err = c.next(); err == nil; err = c.next() {
+		values := exactValues(c.row[0])
+		if slices.ContainsFunc(names, func(name string) bool { return values[name] != nil }) {
+			return errHasExact
+		}
+	}
+	if errors.Is(err, errEnd) {
+		return nil
+	}
+	return err
+}
+
+// exactValues reads a value of exactColumn.
+func exactValues(v parquet.Value) (byName map[string]json.RawMessage) {
+	if !v.IsNull() {
+		_ = json.Unmarshal(v.ByteArray(), &byName) // The sink has written it.
+	}
+	return byName
 }
 
 // cursors is a heap. Of one key the newest comes first, and a row before the delete that was written with it.

@@ -1,9 +1,16 @@
 package iceberg
 
 import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -21,6 +28,13 @@ func (*writer) Passes([]*fairfeedv1.TableChange) bool { return true }
 func (w *writer) Define(s destination.Schema) error {
 	if s.Listed != nil {
 		return w.matchList(s.Listed)
+	}
+	var created []*fairfeedv1.Table
+	for _, c := range s.Changes {
+		created = append(created, c.After)
+	}
+	if err := w.learnFieldIDs(created); err != nil {
+		return err
 	}
 	// former has the table of each changed id whose rows the stream will not bring.
 	former := map[int64]*table{}
@@ -49,6 +63,9 @@ func (w *writer) Define(s destination.Schema) error {
 			continue
 		}
 		t, filesFit, err := w.define(c.After, voided)
+		if err == nil && filesFit && !t.Lacking {
+			filesFit, err = w.exactValuesFit(t, c)
+		}
 		if err != nil {
 			return err
 		}
@@ -59,14 +76,62 @@ func (w *writer) Define(s destination.Schema) error {
 	return w.dropUndefined(ended)
 }
 
+// learnFieldIDs adds an entry for each table that has none. If the sink has no layout for a table that the catalog has, as after
+// the loss of the states, its fields get ids that no earlier schema has used.
+func (w *writer) learnFieldIDs(definitions []*fairfeedv1.Table) error {
+	unknown := map[name]*table{}
+	for _, definition := range definitions {
+		if definition == nil {
+			continue
+		}
+		n := nameOf(definition.Database, definition.Name)
+		if w.tables[n] == nil {
+			w.newTable(&entry{name: n})
+		}
+		if t := w.tables[n]; t.layout.Fields == nil {
+			unknown[n] = t
+		}
+	}
+	return w.each(slices.Collect(maps.Values(unknown)), func(ctx context.Context, t *table) error {
+		m, err := w.loadOwn(ctx, t.name)
+		if m != nil {
+			t.layout.LastID = m.LastColumnID
+		} else if isRefusal(err) { // The table's publication will say so.
+			return nil
+		}
+		return err
+	})
+}
+
+// exactValuesFit reports whether exactColumn stays right through a change. It has values as text, under their columns' names.
+func (w *writer) exactValuesFit(t *table, c *fairfeedv1.TableChange) (bool, error) {
+	var outdated []string
+	for _, was := range c.Before.GetColumns() {
+		if !slices.ContainsFunc(c.After.Columns, func(now *fairfeedv1.Column) bool {
+			return now.Id == was.Id && now.Name == was.Name && now.GetScale() == was.GetScale()
+		}) {
+			outdated = append(outdated, was.Name)
+		}
+	}
+	if len(outdated) == 0 {
+		return true, nil
+	}
+	group, ctx := errgroup.WithContext(w.ctx)
+	group.SetLimit(max(min(w.jobBytes()/readerBytes(groupBytes, len(t.columns)), fanIn), 1))
+	for _, f := range withContent(append(filesOf(t.manifests), t.added...), contentData) {
+		group.Go(func() error { return contain.Run(func() error { return w.findExact(ctx, f, outdated) }) })
+	}
+	if err := group.Wait(); !errors.Is(err, errHasExact) && !errors.Is(err, fs.ErrNotExist) {
+		return true, err
+	}
+	return false, nil
+}
+
 // define takes from a table the rows that are voided, and those of the ids that it no longer has.
 func (w *writer) define(definition *fairfeedv1.Table, voided keys.Set) (t *table, filesFit bool, _ error) {
 	n, ids := nameOf(definition.Database, definition.Name), schema.PhysicalIDs(definition)
-	switch t = w.tables[n]; {
-	case t == nil:
-		t = w.newTable(&entry{name: n})
-	case t.definition != nil:
-		return nil, false, destination.Permanentf("two tables would both be written to %s, and Iceberg takes only one under each name", n)
+	if t = w.tables[n]; t.definition != nil {
+		return nil, false, destination.Permanentf("two tables would both be written to %s, and Iceberg takes only one under each name; give one another name with --route", n)
 	}
 	if err := w.void(t, row.Ranges(t.IDs).Subtract(row.Ranges(ids).Subtract(voided))); err != nil {
 		return nil, false, err
@@ -89,7 +154,7 @@ func (w *writer) dropUndefined(tables []*table) error {
 			if err := w.void(t, everything); err != nil {
 				return err
 			}
-			t.IDs, t.Published, t.Lacking, t.isShown = nil, 0, false, false
+			t.IDs, t.Lacking, t.isShown = nil, false, false
 		}
 	}
 	return nil
@@ -102,6 +167,9 @@ func (w *writer) matchList(listed []*fairfeedv1.Table) error {
 	known, scope := w.allTables(), w.part.Scope()
 	stale := w.findStale(listed)
 	if err := w.part.Secure(w.ctx, stale); err != nil {
+		return err
+	}
+	if err := w.learnFieldIDs(listed); err != nil {
 		return err
 	}
 	clear(w.byID)
@@ -170,6 +238,6 @@ func (w *writer) void(t *table, set keys.Set) error {
 	if c.deletes = deletes; len(c.data) == 0 {
 		c.deletes, t.highestKey = nil, nil
 	}
-	t.manifests, t.added, t.Compacted, t.isChanged = nil, c.files(), version{}, true
+	t.manifests, t.added, t.Compacted, t.isChanged, t.isVoided = nil, c.files(), version{}, true, true
 	return err
 }

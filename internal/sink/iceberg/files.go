@@ -17,7 +17,8 @@ import (
 const (
 	dataFolder, metadataFolder = "data", "metadata"
 	// namePattern begins the name of each file that the sink may remove. The number is that of the first state that could list it.
-	namePattern = "ff-%d-"
+	namePattern = namePrefix + "%d-"
+	namePrefix  = "ff-"
 
 	contentData, contentPositions, contentKeys = 0, 1, 2
 
@@ -40,6 +41,8 @@ type file struct {
 
 	// sequence orders the files: an equality delete takes the rows of lower ones.
 	sequence int64
+	// snapshot and addedAt are the id and the sequence number of the version that first listed it, or 0.
+	snapshot, addedAt int64
 	// isFull says that it could not have been larger.
 	isFull bool
 }
@@ -76,16 +79,15 @@ type cutter struct {
 	columns  []files.Column
 	content  int
 	sequence int64
-	// maxBytes is where a file ends.
-	maxBytes int64
 	written  []*file
 
 	// These are of the last of written, until it ends.
-	upload  files.Upload
-	rows    *files.RowWriter
-	sortKey int
-	lastKey []byte
-	extents []extent
+	upload   files.Upload
+	rows     *files.RowWriter
+	maxBytes int64
+	sortKey  int
+	lastKey  []byte
+	extents  []extent
 }
 
 // extent has the least and the greatest value of a column of integers, dates or times.
@@ -95,9 +97,9 @@ type extent struct {
 }
 
 func (f folder) newCutter(ctx context.Context, columns []files.Column, content int, sequence int64) *cutter {
-	c := &cutter{folder: f, ctx: ctx, columns: columns, content: content, sequence: sequence, maxBytes: math.MaxInt64}
+	c := &cutter{folder: f, ctx: ctx, columns: columns, content: content, sequence: sequence}
 	if content == contentData {
-		c.maxBytes, c.sortKey = f.fileBytes, len(columns)-1
+		c.sortKey = len(columns) - 1
 	}
 	return c
 }
@@ -107,6 +109,7 @@ func (c *cutter) begin(firstKey []byte) (err error) {
 	if c.upload, err = c.place.Begin(name); err != nil {
 		return err
 	}
+	c.maxBytes = int64(c.part.Pace.Size())
 	f := &file{Content: c.content, Path: c.uri(name), sequence: c.sequence, Lower: &[]bound{{c.columns[c.sortKey].ID, slices.Clone(firstKey)}}}
 	if c.content == contentKeys {
 		f.EqualityIDs = &[]int{keyColumn.ID}
@@ -133,7 +136,7 @@ func (c *cutter) write(values ...parquet.Value) error {
 	}
 	f := c.written[len(c.written)-1]
 	f.Rows++
-	if err := c.rows.Write(values); err != nil || c.content != contentData {
+	if err := c.rows.Write(values); err != nil || c.content == contentPositions { // A data file has one such file, which is smaller.
 		return err
 	}
 	if f.isFull = c.rows.Size() >= c.maxBytes; f.isFull || c.upload.Full() {
@@ -157,6 +160,7 @@ func (c *cutter) end(err error) error {
 		return err
 	}
 	defer upload.Abandon()
+	estimate := int(c.rows.Size())
 	if err == nil {
 		err = c.rows.End()
 	}
@@ -172,5 +176,5 @@ func (c *cutter) end(err error) error {
 			*f.Upper = append(*f.Upper, bound{column.ID, binary.LittleEndian.AppendUint64(nil, uint64(e.most))[:width]})
 		}
 	}
-	return upload.Finish(c.ctx)
+	return files.Finish(c.ctx, c.direct, c.part, upload, f.Bytes, estimate)
 }

@@ -1,8 +1,12 @@
 package iceberg
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -18,7 +22,8 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	w.state.Position, w.state.ResumeTS, w.state.Watermark, w.state.Tables = checkpoint.Position, checkpoint.ResumeTS, 0, nil
 	w.state.Sequence++
 	// The checkpoint may still be the last epoch's, which knows nothing of this one's reloads.
-	caughtUp := w.state.holdings().Epoch() == w.epoch && checkpoint.ResumeTS >= w.state.AheadTS
+	inEpoch := w.state.holdings().Epoch() == w.epoch
+	caughtUp := inEpoch && checkpoint.ResumeTS >= w.state.AheadTS
 	reached := checkpoint.Watermark
 	if !caughtUp || w.part.Scope().Skipped {
 		checkpoint.Watermark = 0
@@ -27,9 +32,9 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	isWhole := true
 	for _, t := range tables {
 		w.adoptJob(t)
-		isLoaded := len(row.Ranges(t.IDs).Intersect(owed)) == 0
-		// Rows and values that new rules withhold must not wait for the reload.
-		isShown := caughtUp && t.definition != nil && !t.Lacking && (isLoaded || t.Narrowed)
+		isLoaded := caughtUp && len(row.Ranges(t.IDs).Intersect(owed)) == 0
+		// Rows and values that new rules withhold must not wait for the reload, nor for the end of a replay.
+		isShown := inEpoch && t.definition != nil && !t.Lacking && (isLoaded || t.Narrowed)
 		t.Narrowed = t.Narrowed && (!isShown || !isLoaded)
 		// An idle table gets a snapshot only to say that it has become whole.
 		t.isChanged = t.isChanged || len(t.added) > 0 || isShown && (t.Head.ID != t.Published || t.Head.Watermark == 0 && checkpoint.Watermark != 0)
@@ -48,8 +53,11 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	if err == nil && len(lacking) > 0 && w.part.Scope().Epoch <= w.epoch { // The list of a later epoch would ask.
 		err = w.part.Rescan(w.ctx, row.Ranges(lacking))
 	}
-	if err != nil || !caughtUp {
+	if err != nil {
 		return err
+	}
+	if !caughtUp {
+		tables = slices.DeleteFunc(tables, func(t *table) bool { return !t.isShown })
 	}
 	return w.publishAll(tables, checkpoint)
 }
@@ -60,11 +68,16 @@ func (w *writer) writeHead(ctx context.Context, t *table, checkpoint destination
 		return nil
 	}
 	f := w.folderOf(t)
+	t.extends = t == w.watermarks || t.Published != 0 && t.Head.ID == t.Published && !t.isVoided
+	if t.isVoided = false; t.isShown && !t.extends {
+		t.cancelJob()
+		t.manifests, t.added = nil, unlisted(append(filesOf(t.manifests), t.added...))
+	}
 	t.Head = version{ID: newSnapshotID(), Sequence: w.state.Sequence, ResumeTS: checkpoint.ResumeTS}
 	if t.isShown {
 		t.Head.Watermark = checkpoint.Watermark
 	}
-	added, err := f.writeManifests(ctx, t.layout, t.added, statusAdded, t.Head.ID, t.Head.Sequence)
+	added, err := f.writeManifests(ctx, t.layout, t.added, t.Head.ID, t.Head.Sequence)
 	if err != nil {
 		return err
 	}
@@ -76,20 +89,36 @@ func (w *writer) writeHead(ctx context.Context, t *table, checkpoint destination
 	return err
 }
 
-// publishAll shows what has been stored. The watermark goes last.
+// publishAll shows what has been stored. Drops go first, since a catalog may fold the case of a new name. The watermark goes last.
 func (w *writer) publishAll(tables []*table, checkpoint destination.Checkpoint) error {
-	if err := w.each(tables, func(ctx context.Context, t *table) error {
-		if t.definition == nil {
-			return w.drop(ctx, t)
+	var mu sync.Mutex
+	// refusal fails the flush only once the other tables have been published.
+	var refusal error
+	for _, drops := range []bool{true, false} {
+		if err := w.each(tables, func(ctx context.Context, t *table) (err error) {
+			var isGone bool
+			if drops && t.definition == nil {
+				isGone, err = w.drop(ctx, t)
+			} else if !drops && t.definition != nil {
+				if err = w.tend(ctx, t); t.Published == 0 && errors.As(err, new(destination.StatusError)) {
+					err = fmt.Errorf("%w; if the catalog refuses that name, give the table another with --route, or exclude it", err)
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if isGone {
+				delete(w.tables, t.name)
+			}
+			if isRefusal(err) {
+				refusal, err = cmp.Or(refusal, err), nil
+			}
+			return err
+		}); err != nil {
+			return err
 		}
-		return w.tend(ctx, t)
-	}); err != nil {
-		return err
 	}
-	for _, t := range tables {
-		if t.definition == nil {
-			delete(w.tables, t.name)
-		}
+	if refusal != nil {
+		return refusal
 	}
 	if checkpoint.Watermark == 0 || slices.ContainsFunc(tables, func(t *table) bool { return t.Lacking }) {
 		return nil
@@ -110,13 +139,13 @@ const flushesPerInspection = 6
 func (w *writer) tend(ctx context.Context, t *table) error {
 	sweeps := t.job == nil && time.Since(t.sweptAt) >= w.retain/2
 	if sweeps || t.isShown && (!t.isSettled || time.Since(t.inspectedAt) >= flushesPerInspection*w.flushInterval) {
-		lists, err := w.publish(ctx, t)
+		kept, err := w.publish(ctx, t)
 		if err != nil {
 			return err
 		}
 		// The two jobs take turns, where both are always due.
 		if sweeps && (!w.isCompactionDue(t) || t.sweptAt.Before(t.compactedAt)) {
-			w.startSweep(t, lists)
+			w.startSweep(t, kept)
 		}
 	}
 	if t.job == nil && w.isCompactionDue(t) {

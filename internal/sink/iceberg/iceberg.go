@@ -6,6 +6,8 @@
 //  2. It adds a state to a numbered chain, with the position and every table's list. That is the commit, and the fence.
 //  3. It publishes the lists of the tables that are whole, as snapshots. The next owner does that if this one fails.
 //
+// Step 3 is fenced too: an owner loads a table, finds its own state still the last, and then commits on what it has loaded.
+//
 // So tables move together although a catalog commits them one by one, and a reload is built out of the readers' sight.
 //
 // A row is known by its key in the store. Every file is sorted by that key, and a change deletes the key's earlier rows with an
@@ -15,6 +17,7 @@
 //	What do a list, a DDL and a clear require?   define.go, fields.go
 //	How do changes become files?                 window.go, files.go, manifests.go
 //	What is committed, and what is shown?        writer.go, state.go, publish.go
+//	Where is it shown?                           catalog.go, rest.go, folder_catalog.go
 //	How do files stay bounded?                   upkeep.go, compact.go, cursor.go
 package iceberg
 
@@ -70,24 +73,31 @@ func (c *config) Traits() destination.Traits {
 // lake is a connection to a place and its catalog. It is safe for concurrent use.
 type lake struct {
 	*config
-	place    files.Place
-	catalog  catalog
-	identity destination.Identity
-	isNamed  bool
+	// part is zero unless it writes.
+	part destination.Part
+	// place repeats a writer's calls. direct does not, and is for uploads, which have their own rule.
+	place, direct files.Place
+	catalog       catalog
+	identity      destination.Identity
+	isNamed       bool
 }
 
 // connect names a new place only if mayName is set.
-func (c *config) connect(ctx context.Context, env destination.Environment, mayName bool) (*lake, error) {
+func (c *config) connect(ctx context.Context, env destination.Environment, part destination.Part, mayName bool) (*lake, error) {
 	place, err := c.connectPlace(env)
 	if err != nil {
 		return nil, err
 	}
-	l := &lake{config: c, place: place, catalog: folderCatalog{place}, identity: destination.Identity{Shape: "format=" + Format}}
+	l := &lake{config: c, part: part, place: place, direct: place, identity: destination.Identity{Shape: "format=" + Format}}
+	if part.Report != nil {
+		l.place = files.Patient(place, part.Report)
+	}
+	l.catalog = folderCatalog{l.place}
 	if c.rest != nil {
 		l.catalog, err = c.rest.connect(ctx, env)
 	}
 	if err == nil {
-		l.identity.Place, l.isNamed, err = files.Identify(ctx, place, mayName)
+		l.identity.Place, l.isNamed, err = files.Identify(ctx, l.place, mayName)
 	}
 	if err != nil {
 		place.Close()
@@ -103,7 +113,7 @@ func (l *lake) close() {
 
 // Check adds no state, since that would fence whoever is delivering there.
 func (c *config) Check(ctx context.Context, env destination.Environment, source destination.Source) (destination.Finding, error) {
-	l, err := c.connect(ctx, env, !env.Passive)
+	l, err := c.connect(ctx, env, destination.Part{}, !env.Passive)
 	if err != nil {
 		return destination.Finding{}, err
 	}

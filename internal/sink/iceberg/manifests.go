@@ -92,33 +92,49 @@ func filesOf(manifests []manifest) (all []*file) {
 
 func newSnapshotID() int64 { return rand.Int64N(math.MaxInt64) + 1 }
 
+// unlisted returns copies of files, which the next manifests list as added.
+func unlisted(all []*file) (copies []*file) {
+	for _, one := range all {
+		other := *one
+		other.snapshot = 0
+		copies = append(copies, &other)
+	}
+	return copies
+}
+
+// entryBytes is more than a file takes of a manifest. A manifest follows the pace down to leastManifestBytes.
+const entryBytes, leastManifestBytes = 1 << 10, 256 << 10
+
 // writeManifests lists some files, as those that a snapshot has added or kept. Data and deletes cannot share a manifest.
-func (f folder) writeManifests(ctx context.Context, l layout, all []*file, status int, snapshot, sequence int64) (written []manifest, _ error) {
+func (f folder) writeManifests(ctx context.Context, l layout, all []*file, snapshot, sequence int64) (written []manifest, _ error) {
 	for content, word := range []string{"data", "deletes"} {
-		m := manifest{Content: content, Sequence: sequence, MinSequence: sequence, Snapshot: snapshot}
-		var entries []manifestEntry
-		var full []bool
-		for _, one := range all {
-			if min(one.Content, 1) == content {
-				entries = append(entries, manifestEntry{status, &snapshot, &one.sequence, &one.sequence, *one})
-				m.files, full = append(m.files, one), append(full, one.isFull)
-				m.MinSequence, m.AddedRows, m.AddedFiles = min(m.MinSequence, one.sequence), m.AddedRows+one.Rows, m.AddedFiles+1
+		alike := slices.DeleteFunc(slices.Clone(all), func(one *file) bool { return min(one.Content, 1) != content })
+		for some := range slices.Chunk(alike, max(f.part.Pace.Size(), leastManifestBytes)/entryBytes) {
+			m := manifest{Content: content, Sequence: sequence, MinSequence: sequence, Snapshot: snapshot}
+			var entries []manifestEntry
+			var full []bool
+			for _, original := range some {
+				one, status := *original, statusExisting
+				if one.snapshot == 0 {
+					one.snapshot, one.addedAt, status = snapshot, sequence, statusAdded
+					m.AddedRows, m.AddedFiles = m.AddedRows+one.Rows, m.AddedFiles+1
+				} else {
+					m.ExistingRows, m.ExistingFiles = m.ExistingRows+one.Rows, m.ExistingFiles+1
+				}
+				entries = append(entries, manifestEntry{status, &one.snapshot, &one.sequence, &one.addedAt, one})
+				m.files, full, m.MinSequence = append(m.files, &one), append(full, one.isFull), min(m.MinSequence, one.sequence)
 			}
+			schema := l.schema()
+			name, length, err := writeAvro(ctx, f, manifestSchema, entries, map[string][]byte{
+				"schema": toJSON(schema), "schema-id": toJSON(schema.ID), "partition-spec": []byte("[]"), "partition-spec-id": []byte("0"),
+				"content": []byte(word), fullHeader: toJSON(full),
+			})
+			if err != nil {
+				return nil, err
+			}
+			m.Path, m.Length = f.uri(name), length
+			written = append(written, m)
 		}
-		if len(entries) == 0 {
-			continue
-		}
-		if status == statusExisting {
-			m.ExistingFiles, m.ExistingRows, m.AddedFiles, m.AddedRows = m.AddedFiles, m.AddedRows, 0, 0
-		}
-		name, length, err := writeAvro(ctx, f, manifestSchema, entries, map[string][]byte{
-			"schema": toJSON(l.schema()), "partition-spec": []byte("[]"), "partition-spec-id": []byte("0"), "content": []byte(word), fullHeader: toJSON(full),
-		})
-		if err != nil {
-			return nil, err
-		}
-		m.Path, m.Length = f.uri(name), length
-		written = append(written, m)
 	}
 	return written, nil
 }
@@ -182,7 +198,7 @@ func (l *lake) readVersion(ctx context.Context, v version) (stored layout, _ []m
 			err = json.Unmarshal(header[fullHeader], &full)
 		}
 		for j, e := range entries[:min(len(entries), len(full))] {
-			e.File.sequence, e.File.isFull = *e.Sequence, full[j]
+			e.File.sequence, e.File.snapshot, e.File.addedAt, e.File.isFull = *e.Sequence, *e.Snapshot, *e.FileSequence, full[j]
 			manifests[i].files = append(manifests[i].files, &e.File)
 		}
 	}

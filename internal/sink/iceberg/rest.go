@@ -8,7 +8,9 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -39,8 +41,6 @@ func parseREST(params *destination.Params) *restConfig {
 }
 
 type restCatalog struct{ *destination.JSONClient }
-
-type object = map[string]any
 
 func (c *restConfig) connect(ctx context.Context, env destination.Environment) (catalog, error) {
 	token, err := env.Read(c.token)
@@ -74,10 +74,13 @@ func (c restCatalog) close() { c.Close() }
 func tablesPath(n name) string { return "namespaces/" + url.PathEscape(n.Namespace) + "/tables" }
 func tablePath(n name) string  { return tablesPath(n) + "/" + url.PathEscape(n.Table) }
 
+// errorModel begins the body of a catalog's error. Its type may be any.
+var errorModel = regexp.MustCompile(`^\s*\{\s*"error"\s*:\s*\{`)
+
 // isMissing takes only the catalog's own word, and not a proxy's 404.
 func isMissing(err error) bool {
 	answer, _ := errors.AsType[destination.StatusError](err)
-	return answer.Code == http.StatusNotFound && strings.Contains(answer.Body, "NoSuch")
+	return answer.Code == http.StatusNotFound && (errorModel.MatchString(answer.Body) || strings.Contains(answer.Body, "NoSuch"))
 }
 
 func (c restCatalog) callForTable(ctx context.Context, method, path string, request any) (*metadata, error) {
@@ -96,14 +99,44 @@ func (c restCatalog) load(ctx context.Context, n name) (*metadata, error) {
 	return m, err
 }
 
-// create gives the table only the key, since a catalog numbers the columns of a new table afresh.
-func (c restCatalog) create(ctx context.Context, n name, location string, properties map[string]string) (*metadata, error) {
+// stage gives the table only the key, since a catalog numbers the columns of a new table afresh.
+func (c restCatalog) stage(ctx context.Context, f folder, properties map[string]string) (*metadata, error) {
 	// Whoever may not create the namespace may still create tables in it.
-	_ = c.Call(ctx, http.MethodPost, "namespaces", object{"namespace": []string{n.Namespace}}, nil)
-	properties["format-version"] = "2"
-	return c.callForTable(ctx, http.MethodPost, tablesPath(n), object{
-		"name": n.Table, "location": location, "properties": properties, "schema": tableSchema{Type: "struct", Fields: []schemaField{keyField}},
+	_ = c.Call(ctx, http.MethodPost, "namespaces", object{"namespace": []string{f.table.Namespace}}, nil)
+	asked := maps.Clone(properties)
+	asked["format-version"] = strconv.Itoa(formatVersion)
+	m, err := c.callForTable(ctx, http.MethodPost, tablesPath(f.table), object{
+		"name": f.table.Table, "location": f.uri(f.table.path()), "properties": asked, "stage-create": true,
+		"schema": tableSchema{Type: "struct", Fields: []schemaField{keyField}},
 	})
+	if err != nil {
+		return nil, err
+	}
+	all := map[string]string{}
+	maps.Copy(all, m.Properties) // The catalog may have added its defaults.
+	maps.Copy(all, properties)
+	delete(all, "format-version")
+	m.Properties, m.isStaged = all, true
+	return m, nil
+}
+
+// lastAdded stands for the id that the catalog gives to what the same commit has added.
+const lastAdded = -1
+
+// creation returns the updates that make a staged table out of none.
+func creation(staged *metadata) []object {
+	return []object{
+		{"action": "assign-uuid", "uuid": staged.UUID},
+		{"action": "upgrade-format-version", "format-version": formatVersion},
+		{"action": "add-schema", "schema": staged.schema(staged.CurrentSchema), "last-column-id": staged.LastColumnID},
+		{"action": "set-current-schema", "schema-id": lastAdded},
+		{"action": "add-spec", "spec": noPartitions},
+		{"action": "set-default-spec", "spec-id": lastAdded},
+		{"action": "add-sort-order", "sort-order": noOrder},
+		{"action": "set-default-sort-order", "sort-order-id": lastAdded},
+		{"action": "set-location", "location": staged.Location},
+		{"action": "set-properties", "updates": staged.Properties},
+	}
 }
 
 func (c restCatalog) commit(ctx context.Context, n name, base *metadata, u update) error {
@@ -112,10 +145,20 @@ func (c restCatalog) commit(ctx context.Context, n name, base *metadata, u updat
 		shown = new(base.shown())
 	}
 	var updates []object
-	if !base.hasSchema(u.schema.ID) {
-		updates = append(updates, object{"action": "add-schema", "schema": u.schema, "last-column-id": u.lastColumnID})
+	requirements := []object{
+		{"type": "assert-table-uuid", "uuid": base.UUID},
+		{"type": "assert-ref-snapshot-id", "ref": mainBranch, "snapshot-id": shown},
+		{"type": "assert-current-schema-id", "current-schema-id": base.CurrentSchema},
+		{"type": "assert-last-assigned-field-id", "last-assigned-field-id": base.LastColumnID},
 	}
-	if u.schema.ID != base.CurrentSchema {
+	if base.isStaged {
+		updates, requirements = creation(base), []object{{"type": "assert-create"}}
+	}
+	if !base.hasSchema(u.schema.ID) {
+		updates = append(updates,
+			object{"action": "add-schema", "schema": u.schema, "last-column-id": u.lastColumnID},
+			object{"action": "set-current-schema", "schema-id": lastAdded})
+	} else if u.schema.ID != base.CurrentSchema {
 		updates = append(updates, object{"action": "set-current-schema", "schema-id": u.schema.ID})
 	}
 	for _, s := range u.added {
@@ -124,16 +167,15 @@ func (c restCatalog) commit(ctx context.Context, n name, base *metadata, u updat
 	for _, name := range slices.Sorted(maps.Keys(u.refs)) {
 		updates = append(updates, object{"action": "set-snapshot-ref", "ref-name": name, "type": u.refs[name].Type, "snapshot-id": u.refs[name].Snapshot})
 	}
-	if len(u.expired) > 0 {
-		updates = append(updates, object{"action": "remove-snapshots", "snapshot-ids": u.expired})
+	for _, name := range u.expiredRefs {
+		updates = append(updates, object{"action": "remove-snapshot-ref", "ref-name": name})
 	}
-	return c.Call(ctx, http.MethodPost, tablePath(n), object{"updates": updates, "requirements": []object{
-		{"type": "assert-table-uuid", "uuid": base.UUID},
-		{"type": "assert-ref-snapshot-id", "ref": mainBranch, "snapshot-id": shown},
-		{"type": "assert-current-schema-id", "current-schema-id": base.CurrentSchema},
-	}}, nil)
+	for _, id := range u.expired { // Older catalogs take only one id in an update.
+		updates = append(updates, object{"action": "remove-snapshots", "snapshot-ids": []int64{id}})
+	}
+	return c.Call(ctx, http.MethodPost, tablePath(n), object{"updates": updates, "requirements": requirements}, nil)
 }
 
-func (c restCatalog) drop(ctx context.Context, n name) error {
+func (c restCatalog) drop(ctx context.Context, n name, _ *metadata) error {
 	return c.Call(ctx, http.MethodDelete, tablePath(n), nil, nil)
 }

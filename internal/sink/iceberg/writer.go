@@ -31,7 +31,6 @@ const concurrentTables = 16
 // writer is a destination.TableWriter and a destination.Reloader.
 type writer struct {
 	*lake
-	part destination.Part
 	// ctx ends with the first error of a window.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -71,7 +70,10 @@ type table struct {
 
 	// isChanged says that Head is out of date, isShown that readers are to get it, and isSettled that they do.
 	isChanged, isShown, isSettled bool
-	// inherited is the head that the last owner stored, and may yet publish.
+	// extends says that Head has the rows of the published snapshot, but for what its own files add and delete. Readers of changes
+	// go by that. Any other head lists all its files as added, and has no parent, as when a table is replaced.
+	extends, isVoided bool
+	// inherited is the head that the last owner stored, and may publish until this one has published.
 	inherited int64
 	// The versions up to the sequence number reshapedAfter have other columns than layout.
 	reshapedAfter int64
@@ -79,6 +81,7 @@ type table struct {
 	job                               *job
 	isCompact                         bool
 	compactedAt, sweptAt, inspectedAt time.Time
+	compactionTook                    time.Duration
 }
 
 func (t *table) hasFiles() bool { return len(t.manifests)+len(t.added) > 0 }
@@ -88,11 +91,9 @@ func (t *table) deleteFiles() int {
 	return len(withContent(filesOf(t.manifests), contentKeys))
 }
 
-func (w *writer) newTable(e *entry) *table {
+func (w *writer) newTable(e *entry) {
 	w.lastPile++
-	t := &table{entry: e, pile: w.lastPile, inherited: e.Head.ID, compactedAt: time.Now()}
-	w.tables[e.name] = t
-	return t
+	w.tables[e.name] = &table{entry: e, pile: w.lastPile, inherited: e.Head.ID, compactedAt: time.Now()}
 }
 
 func (w *writer) allTables() []*table { return slices.Collect(maps.Values(w.tables)) }
@@ -110,15 +111,16 @@ func (w *writer) each(tables []*table, do func(context.Context, *table) error) e
 }
 
 func (c *config) Open(ctx context.Context, env destination.Environment, part destination.Part) (destination.Writer, error) {
-	l, err := c.connect(ctx, env, part.Identity.Place == "")
+	l, err := c.connect(ctx, env, part, part.Identity.Place == "")
 	if err != nil {
 		return nil, err
 	}
 	w := &writer{
-		lake: l, part: part, tables: map[name]*table{}, byID: map[int64]*table{}, piles: sorter.NewPiles(part.Memory, part.Disk),
+		lake: l, tables: map[name]*table{}, byID: map[int64]*table{}, piles: sorter.NewPiles(part.Memory, part.Disk),
 		watermarks: &table{entry: &entry{name: name{ownNamespace, nameOf("", part.Name).Table}}, isShown: true},
 		windowRoom: semaphore.NewWeighted(int64(c.parts) * windowBytes), jobSlots: semaphore.NewWeighted(concurrentJobs),
 	}
+	part.Pace.Start(int(c.fileBytes), int(c.fileBytes))
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	if cmp.Or(part.Identity.Place, l.identity.Place) != l.identity.Place { // The driver will say so. Nothing may be written here.
 		return w, nil
@@ -173,7 +175,10 @@ func (w *writer) load(ctx context.Context, t *table) (err error) {
 		t.noteKey((*f.Upper)[0].Value)
 	}
 	t.compactedAt = time.Time{} // Owners that each last under the interval would otherwise never compact.
-	_, err = w.inspect(ctx, t)
+	// The stream may be about to end a table that the catalog refuses. If not, the table's publication fails.
+	if _, err = w.inspect(ctx, t); destination.IsPermanent(err) || t.Published == 0 && isRefusal(err) {
+		return nil
+	}
 	return err
 }
 
@@ -184,7 +189,7 @@ func (t *table) noteKey(key []byte) {
 }
 
 func (w *writer) store() error {
-	err := w.states().add(w.ctx, w.number+1, toJSON(&w.state))
+	_, err := w.states().add(w.ctx, w.number+1, toJSON(&w.state))
 	w.number++
 	return err
 }
@@ -244,7 +249,7 @@ func (w *writer) endWindow(t *table) {
 	if pile == nil {
 		return
 	}
-	weight := min(max(int64(pile.Bytes), int64(w.parts)*windowBytes/concurrentTables), windowBytes)
+	weight := min(max(int64(pile.Bytes)+int64(columnBytes*len(t.columns)), int64(w.parts)*windowBytes/concurrentTables), windowBytes)
 	if w.windowRoom.Acquire(w.ctx, weight) != nil {
 		pile.Release()
 		return
