@@ -24,6 +24,10 @@ Independent model-run tests found 17 ways to lose, double or hide an archive's r
 
 A reader must know where a reload has changed the columns, since an archive gets no `clear` there. Inferring it from two definitions failed on paper: a marker may sum up `DROP COLUMN` and `ADD COLUMN`, which then look like a conversion, and present rows would be read by the older columns. So the writer says `reloaded`. Files of the last release lack that, and read as they did.
 
+Random histories of an archive in MySQL, PostgreSQL and Parquet, with kills, found two more cases. A seek back to before a conversion left the earlier definition as a dropped table's last, so a file now keeps its own columns then. And a table that a deleted subscription had kept stood in the way of a rename, so an archive that adopts sets it aside.
+
+They also showed a limit that stays. After a repartitioning, the files of the former partitions count as kept. The readers give those rows under the name of that time, even after a `TRUNCATE` that is not skipped.
+
 ## Costs
 
 A seek back over an `ADD COLUMN`, or a narrower `--columns`, sets a replica's whole table aside and loads it again. The table that is set aside also has the rows that were live. A table that is removed from the rules now stays in every archive.

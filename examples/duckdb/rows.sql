@@ -165,19 +165,20 @@ FROM files f WHERE NOT EXISTS (
 
 -- An archive's file belongs to the last definition in which its table had the file's physical id.
 -- But if a later reload has given the table other columns, the file keeps those from before it.
+-- So it does its own, if a seek has gone back to before one of them.
 -- With no key, nothing tells the rows that a reload has moved from their copies. So those are a table of their own.
 CREATE TEMP TABLE archived_tables AS
 WITH versions AS (
-    SELECT *, {columns: columns, primary_key: [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]]} AS shape,
+    SELECT *, {ts: ts, columns: columns, primary_key: [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]]} AS shape,
         lag(shape) OVER (PARTITION BY part, id ORDER BY sequence) AS former
     FROM stored_definitions JOIN archive_definition_files USING (path) WHERE name IS NOT NULL),
 owners AS (SELECT *, unnest(physical_ids) AS physical_id FROM versions),
 last_owners AS (FROM owners QUALIFY row_number() OVER (PARTITION BY id, physical_id ORDER BY epoch DESC, ts DESC, sequence DESC) = 1),
 reloads AS (SELECT *, unnest(reloaded) AS physical_id FROM versions),
 owned AS (
-    SELECT f.*, o.id FROM table_files f ASOF JOIN owners o ON f.part = o.part AND f.physical_id = o.physical_id AND f.sequence >= o.sequence),
+    SELECT f.*, o.id, o.shape AS own FROM table_files f ASOF JOIN owners o ON f.part = o.part AND f.physical_id = o.physical_id AND f.sequence >= o.sequence),
 shaped AS (
-    SELECT f.path AS file, f.physical_id, f.id, r.former AS kept_shape FROM owned f LEFT JOIN reloads r ON r.id = f.id AND r.physical_id = f.physical_id
+    SELECT f.path AS file, f.physical_id, f.id, f.own, r.former AS kept_shape FROM owned f LEFT JOIN reloads r ON r.id = f.id AND r.physical_id = f.physical_id
         AND list_sort([c.id FOR c IN r.columns]) != list_sort([c.id FOR c IN r.former.columns])
         AND (r.part = f.part AND r.sequence > f.sequence OR r.part = 0 AND r.epoch > f.epoch)
     QUALIFY row_number() OVER (PARTITION BY f.path ORDER BY r.epoch, r.part != f.part, r.sequence) = 1),
@@ -186,10 +187,12 @@ named AS (
             FROM reloads r WHERE r.physical_id = o.physical_id AND NOT list_contains(r.physical_ids, r.physical_id) AND (r.epoch, r.ts) > (o.epoch, o.ts)
         ), '_archived', '') AS name, id, physical_id, epoch, ts, shape
     FROM last_owners o)
-SELECT database, name, id, unnest(shape), version, physical_ids, paths FROM (
-    SELECT database, name, id, coalesce(kept_shape, named.shape) AS shape, max({epoch: epoch, ts: ts, is_last: kept_shape IS NULL}) AS version,
-        list(DISTINCT physical_id) AS physical_ids, list(getvariable('place') || '/' || file) AS paths
-    FROM named JOIN shaped USING (id, physical_id) GROUP BY ALL);
+SELECT database, name, id, read_by.columns AS columns, read_by.primary_key AS primary_key, max({epoch: epoch, ts: ts, is_last: kept_shape IS NULL AND read_by.ts = shape.ts}) AS version,
+    list(DISTINCT physical_id) AS physical_ids, list(getvariable('place') || '/' || file) AS paths
+FROM (
+    SELECT *, if(later.ts < own.ts AND NOT list_has_all([c.id FOR c IN later.columns], [c.id FOR c IN own.columns]), own, later) AS read_by
+    FROM (SELECT *, coalesce(kept_shape, shape) AS later FROM named JOIN shaped USING (id, physical_id)))
+GROUP BY ALL;
 
 CREATE OR REPLACE TEMP VIEW readable_tables AS
 FROM present_tables UNION ALL

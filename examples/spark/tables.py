@@ -51,11 +51,15 @@ class Definition:
     marker: Json
     table: Json
     # The definition before it in the same part.
-    former: Json | None
+    former: "Definition | None"
 
     @property
     def version(self) -> tuple[int, int]:
         return int(self.marker["epoch"]), int(self.marker["schema"]["ts"])
+
+    @property
+    def column_ids(self) -> set[int]:
+        return {c["id"] for c in self.table["columns"]}
 
 
 @dataclass
@@ -89,7 +93,7 @@ class Place:
     def _follow_chains(self) -> list[dict[str, Json]]:
         """Collects the files and definitions, and returns each present part's tables by id."""
         by_part: dict[int, dict[str, Json]] = defaultdict(dict)
-        latest: dict[tuple[int, str], Json] = {}
+        latest: dict[tuple[int, str], Definition] = {}
         written_by: dict[str, Definition] = {}
         is_emptied, stored = emptied_later(self.markers), self._read_definitions()
         for marker in self.markers:
@@ -100,7 +104,7 @@ class Place:
                 tables[table["id"]] = table
                 if "name" in table:
                     definition = Definition(marker, table, latest.get((marker["part"], table["id"])))
-                    latest[marker["part"], table["id"]] = table
+                    latest[marker["part"], table["id"]] = definition
                     self.definitions.append(definition)
                     written_by.update(dict.fromkeys(table["physical_ids"], definition))
             for file in (file for file in marker["files"] if not is_emptied(marker, file)):
@@ -118,9 +122,8 @@ class Place:
     def _group_archive(self) -> dict[Name, list[tuple[tuple[int, int], Json, list[File]]]]:
         """Returns each name's files by their version and the definition that they are read by, the newest first.
 
-        A file belongs to the last definition in which its table had the file's physical id. But if a later reload has given
-        the table other columns, the file keeps those from before it. With no key, nothing tells the rows that a reload has
-        moved from their copies. So those are a table of their own.
+        A file belongs to the last definition in which its table had the file's physical id.
+        With no key, nothing tells the rows that a reload has moved from their copies. So those are a table of their own.
         """
         last: dict[tuple[str, str], Definition] = {}
         reloads: dict[str, list[Definition]] = defaultdict(list)
@@ -135,7 +138,7 @@ class Place:
             moved = any(file.physical_id not in d.table["physical_ids"] and d.version > owner.version for d in reloads[file.physical_id])
             if moved and not owner.table["primary_key"]:
                 name += "_archived"
-            table = kept_definition(file, reloads[file.physical_id]) or owner.table
+            table = read_by(file, owner, reloads[file.physical_id]).table
             groups.setdefault(((database, name), owner.version, table is owner.table, id(table)), (table, []))[1].append(file)
         archived: dict[Name, list[tuple[tuple[int, int], Json, list[File]]]] = defaultdict(list)
         for key in sorted(groups, reverse=True):
@@ -231,17 +234,21 @@ def shape_of(table: Json | None) -> list[Any]:
     return [(table or {}).get(field) for field in ("database", "name", "physical_ids", "columns")]
 
 
-def kept_definition(file: File, reloads: list[Definition]) -> Json | None:
-    """Returns the definition before the first reload that has followed a file and changed its table's columns, if any has."""
-    part, epoch = file.marker["part"], int(file.marker["epoch"])
+def read_by(file: File, last: Definition, reloads: list[Definition]) -> Definition:
+    """Returns the definition that has an archived file's columns.
+
+    If a later reload has given the table other columns, the file keeps those from before it.
+    So it does its own, if a seek has gone back to before one of them.
+    """
+    part, epoch, own = file.marker["part"], int(file.marker["epoch"]), file.definition
 
     def applies(d: Definition) -> bool:
         follows = d.marker["sequence"] > file.marker["sequence"] if d.marker["part"] == part else d.marker["part"] == 0 and d.version[0] > epoch
-        changes = d.former is not None and {c["id"] for c in d.former["columns"]} != {c["id"] for c in d.table["columns"]}
-        return follows and changes and d.table["id"] == file.definition.table["id"]
+        return follows and d.former is not None and d.former.column_ids != d.column_ids and d.table["id"] == own.table["id"]
 
     first = min(filter(applies, reloads), key=lambda d: (d.version[0], d.marker["part"] != part, d.marker["sequence"]), default=None)
-    return first.former if first else None
+    later = first.former if first and first.former else last
+    return own if later.version[1] < own.version[1] and not own.column_ids <= later.column_ids else later
 
 
 def without_source(table: Json) -> Json:

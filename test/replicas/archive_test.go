@@ -197,6 +197,19 @@ var archiveCases = map[string]func(*replica){
 		r.expect(allRows, "1:4711 2:20")
 	},
 
+	"a table that its former subscription has kept makes way for a rename": func(r *replica) {
+		old, t := r.plain(1, "old"), r.plain(2, "t")
+		r.part.Skips.Drop = true
+		r.loadArchive(old, t)
+		r.deliver(removal(20, old, table{}))
+		next := r.successor()
+		next.params, next.part.Skips = "adopt=true", r.part.Skips
+		next.load([]table{t}, t.put(3, 30))
+		next.deliver(ddl(21, t, t.renamed("old")))
+		r.expect("SELECT * FROM @.old", "3:30")
+		r.expectAside("id, n", "1:4711 2:20")
+	},
+
 	"its progress says that it is one": func(r *replica) {
 		t := r.plain(1, "t")
 		r.loadArchive(t)

@@ -67,7 +67,8 @@ var restoreCases = map[string]func(*replica){
 		if err := r.try(at(muchLater)); !errors.Is(err, unanswered) {
 			r.Fatal(err)
 		}
-		r.expectRescan(at(muchLater+1), 1, 2)
+		r.deliver(at(muchLater + 1).unfinished()) // The request may have got through.
+		r.expectRescan(at(muchLater+2), 1, 2)
 	},
 
 	"unlike tables stop the sink until they are renamed": func(r *replica) {

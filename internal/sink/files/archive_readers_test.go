@@ -97,7 +97,7 @@ func TestReadersLoseNoRowOrValueOfAnArchive(t *testing.T) {
 	})
 	tables := []*fairfeedv1.Table{
 		sinktest.Table(1, "replaced"), sinktest.Table(2, "next"), sinktest.Table(3, "swapped"), sinktest.Table(4, "shadow"),
-		sinktest.Table(5, "converted"), sinktest.Table(6, "withheld"), byNote, keyless,
+		sinktest.Table(5, "converted"), sinktest.Table(6, "withheld"), byNote, keyless, sinktest.Table(11, "undone"),
 	}
 	h := newHistory(t, sinkkind.Skips{Truncate: true, Drop: true}, tables...)
 	h.write(noted(2, 1, "new"), noted(2, 2, "new"), noted(4, 1, "new"), noted(5, 1, "kept"), noted(5, 2, "old"), noted(6, 1, "kept"), noted(6, 2, "old"),
@@ -118,16 +118,18 @@ func TestReadersLoseNoRowOrValueOfAnArchive(t *testing.T) {
 	split := edited(keyless, func(t *fairfeedv1.Table) { t.Partitioning.Partitions[0].Id = 10 })
 	h.ddl(&fairfeedv1.TableChange{Before: keyless, After: split, Emptied: true, Snapshot: true})
 	h.write(noted(10, 1, "moved"))
+	h.ddl(&fairfeedv1.TableChange{Before: tables[8], After: edited(tables[8], func(t *fairfeedv1.Table) { t.Columns[1].Id = 3 }), Emptied: true, Snapshot: true})
+	h.write(inColumn(3, noted(11, 1, "later")))
 	h.flush()
 
 	h.w.Begin(2)
-	listing := sinktest.Listing(rename(tables[1], "replaced").After, rename(tables[3], "swapped").After, converted, byNote, split,
+	listing := sinktest.Listing(rename(tables[1], "replaced").After, rename(tables[3], "swapped").After, converted, byNote, split, tables[8],
 		edited(tables[5], func(t *fairfeedv1.Table) { t.Columns = t.Columns[:1] }))
-	listing.TS = h.ts
+	listing.TS = h.ts - 3 // It goes back to before the last conversion.
 	must(t, h.w.Define(listing), h.w.ClearTables(keys.Share{Ranges: row.Ranges([]int64{6})}, []int64{6}, h.ts))
 	h.write(noted(6, 2, "secret"))
 	h.expectFromBoth("converted=1|kept,2|new", "exact=é,é", "keyless=moved", "keyless_archived=moved", "replaced=1|new,2|new,3|kept",
-		"swapped=1|new", "swapped_old=1|late", "withheld=1|kept,2|None")
+		"swapped=1|new", "swapped_old=1|late", "undone=1|later", "withheld=1|kept,2|None")
 }
 
 func TestReadersGiveAnAddedColumnsDefaultToTheRowsOfItsOwnMarker(t *testing.T) {

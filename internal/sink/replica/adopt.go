@@ -65,6 +65,8 @@ func (w *writer) makeRoom(name Name, left []Name) error {
 	switch o, err := w.vacate(name, false); {
 	case err != nil:
 		return err
+	case o.exists && o.table != nil && w.adopts && w.turn.Skips.Any():
+		return w.setAsideAnothers(o)
 	case o.exists:
 		return destination.Permanentf("a table was renamed to %s, and the replica has another of that name; rename that one, and `resume`", name)
 	default:

@@ -201,8 +201,7 @@ func (w *writer) setAside(id int64) error {
 	w.progress.forget(t.ID)
 	if !added {
 		delete(w.owned, id)
-		statements := append(w.conn.Retire(t.Name, "_fairfeed_"+t.Serial+"_"), w.conn.Rename([]Move{{t.Name, w.asideName(t)}})...)
-		return w.step(intent{Witness: t.Name, Removed: []Name{t.Name}, misleads: true}, statements...)
+		return w.step(intent{Witness: t.Name, Removed: []Name{t.Name}, misleads: true}, w.renamingAside(t)...)
 	}
 	aside, err := w.copyAside(t, "TRUE")
 	if err != nil {
@@ -212,6 +211,25 @@ func (w *writer) setAside(id int64) error {
 	delete(w.owned, id)
 	w.owned[husk.ID], w.due[husk.ID] = husk, true
 	return w.record(intent{Removed: []Name{aside, t.Name}, Added: []*Table{husk}})
+}
+
+// setAsideAnothers makes way for a rename, where a former subscription of the archive has left a table.
+func (w *writer) setAsideAnothers(o occupant) error {
+	former, err := readProgress(w.conn, o.ownerID)
+	if err == nil {
+		err = w.checkOwnerIsGone(o, former, true)
+	}
+	if err == nil {
+		err = w.step(intent{misleads: true}, w.renamingAside(o.table)...)
+	}
+	if err != nil {
+		return err
+	}
+	return w.disown(o, nil)
+}
+
+func (w *writer) renamingAside(t *Table) []string {
+	return append(w.conn.Retire(t.Name, "_fairfeed_"+t.Serial+"_"), w.conn.Rename([]Move{{t.Name, w.asideName(t)}})...)
 }
 
 // startAfresh sets the rows of a wanted table aside, and has those that the source still has sent again.
