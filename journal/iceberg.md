@@ -54,6 +54,7 @@ These differences from the specification, and these suspicions, are left:
 | A branch's own retention is ignored, but for its age | Its last snapshot stays |
 | A partition field or a sort order that somebody adds can spoil the metadata once the source drops that column | Not run. By reading it gives an error and no wrong rows, and a drop of the table mends it |
 | PyIceberg fails a filter on a column that was widened to `long`, and `inspect.entries()` | Both are errors, and the specification allows what the sink writes |
+| The merge of keys reads up to 32 files whatever their size | It holds one column of each, by estimate 40 MiB for a large narrow table. Not measured |
 | A table that goes while the states are deleted stays in the catalog | Nothing then says that it was this subscription's |
 
 ## Measured
@@ -74,7 +75,7 @@ Compaction has little slack at the lag's goal if every row is rewritten, and the
 
 `TestDestinationsOutlastTPCCAndKills -soak 20m` played TPC-C with 76 DDLs and bulk statements, and killed a puller every 40 s. SeaweedFS was killed 17 times, OpenSearch 9 and Redis 19. After each five minutes, Spark, a search and Redis gave exactly MySQL's rows: 0.8 to 1.5 million.
 
-Iceberg 1.12's own `CatalogHandlers`, behind a few lines of HTTP, took the commits of ten DDLs with no complaint. No hosted catalog was tried.
+Iceberg 1.12's own `CatalogHandlers`, behind a few lines of HTTP, took the commits of ten DDLs with no complaint. They later took staged creates and expiry, for tables that `5f0f7990` had begun. No hosted catalog was tried.
 
 ## The size
 

@@ -6,7 +6,7 @@
 
 **Cause.** The tag moved only at a compaction's usual time, and nothing was shown before the stream had caught up.
 
-**Fix.** A narrowed table is shown from the start of its epoch, with no watermark. A shown table that has no compacted version is compacted at once, which also gives a new table its tag.
+**Fix.** A narrowed table is shown from the start of its epoch, with no watermark, and a removed one is dropped then. A shown table that has no compacted version is compacted at once, which also gives a new table its tag.
 
 **Cost.** The tag has the old snapshot until that compaction ends.
 

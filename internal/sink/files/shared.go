@@ -47,11 +47,7 @@ func ParsePlace(uri *url.URL, params *destination.Params) (func(destination.Envi
 	}, err
 }
 
-// patientTries span about 20 s. A new attempt then reads the secrets again.
-const patientTries = 8
-
 // Patient returns a place that repeats each call which the bucket may take later, and reports the failures.
-// A commit has several calls for each table, so under throttling some call of every attempt would fail.
 func Patient(p Place, report func(error)) Place { return patient{p, report} }
 
 type patient struct {
@@ -60,15 +56,7 @@ type patient struct {
 }
 
 func (p patient) repeat(ctx context.Context, call func() error) error {
-	for tries := 1; ; tries++ {
-		err := call()
-		if !errors.Is(err, errUnavailable) || tries == patientTries {
-			return err
-		}
-		if p.report(err); !destination.Backoff.Sleep(ctx, tries) {
-			return context.Cause(ctx)
-		}
-	}
+	return destination.Repeat(ctx, p.report, func(err error) bool { return errors.Is(err, errUnavailable) }, call)
 }
 
 func (p patient) Create(ctx context.Context, name string, data []byte) error {

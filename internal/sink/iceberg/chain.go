@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -64,7 +65,10 @@ func lastOf(numbers []uint64) uint64 {
 // It returns the number of the link before, or 0.
 func (c chain) add(ctx context.Context, number uint64, data []byte) (previous uint64, _ error) {
 	if err := c.place.Create(ctx, c.name(number), data); errors.Is(err, fs.ErrExist) {
-		return 0, errDisplaced
+		// The file may be that of this very call, whose first reply was lost.
+		if found, err := c.place.Read(ctx, c.name(number)); err != nil || !bytes.Equal(found, data) {
+			return 0, errDisplaced
+		}
 	} else if err != nil {
 		return 0, err
 	}

@@ -173,15 +173,18 @@ func (w *writer) matchList(listed []*fairfeedv1.Table) error {
 		return err
 	}
 	clear(w.byID)
+	isNarrowed := func(t *table) bool {
+		return t.Narrowed || slices.ContainsFunc(row.Ranges(t.IDs), scope.Narrowed.Overlaps)
+	}
 	for _, t := range known {
-		t.definition = nil
+		t.definition, t.Narrowed = nil, isNarrowed(t)
 	}
 	for _, definition := range listed {
 		t, _, err := w.define(definition, stale)
 		if err != nil {
 			return err
 		}
-		t.Lacking, t.Narrowed = false, t.Narrowed || slices.ContainsFunc(row.Ranges(t.IDs), scope.Narrowed.Overlaps)
+		t.Lacking, t.Narrowed = false, isNarrowed(t)
 	}
 	w.state.AheadTS = max(w.state.AheadTS, w.state.ResumeTS)
 	return w.dropUndefined(known)

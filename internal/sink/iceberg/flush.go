@@ -3,7 +3,6 @@ package iceberg
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -57,7 +56,7 @@ func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 		return err
 	}
 	if !caughtUp {
-		tables = slices.DeleteFunc(tables, func(t *table) bool { return !t.isShown })
+		tables = slices.DeleteFunc(tables, func(t *table) bool { return !inEpoch || !t.Narrowed })
 	}
 	return w.publishAll(tables, checkpoint)
 }
@@ -100,7 +99,7 @@ func (w *writer) publishAll(tables []*table, checkpoint destination.Checkpoint) 
 			if drops && t.definition == nil {
 				isGone, err = w.drop(ctx, t)
 			} else if !drops && t.definition != nil {
-				if err = w.tend(ctx, t); t.Published == 0 && errors.As(err, new(destination.StatusError)) {
+				if err = w.tend(ctx, t); t.Published == 0 && isRefusal(err) && statusOf(err) != 0 {
 					err = fmt.Errorf("%w; if the catalog refuses that name, give the table another with --route, or exclude it", err)
 				}
 			}
@@ -129,7 +128,7 @@ func (w *writer) publishAll(tables []*table, checkpoint destination.Checkpoint) 
 	if err := w.writeHead(w.ctx, t, checkpoint); err != nil {
 		return err
 	}
-	return w.tend(w.ctx, t)
+	return w.each([]*table{t}, w.tend)
 }
 
 // flushesPerInspection is how soon the sink notices that somebody has dropped an idle table, or written to it.

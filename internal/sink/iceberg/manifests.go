@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -159,7 +160,10 @@ func writeAvro[T any](ctx context.Context, f folder, schema avro.Schema, records
 		return "", 0, err
 	}
 	name = f.newName(metadataFolder, ".avro")
-	return name, int64(data.Len()), f.place.Create(ctx, name, data.Bytes())
+	if err = f.place.Create(ctx, name, data.Bytes()); errors.Is(err, fs.ErrExist) { // The name is random, so a reply was lost.
+		err = nil
+	}
+	return name, int64(data.Len()), err
 }
 
 func readAvro[T any](ctx context.Context, l *lake, uri string) (records []T, header map[string][]byte, _ error) {

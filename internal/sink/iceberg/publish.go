@@ -37,9 +37,9 @@ func (l *lake) loadOwn(ctx context.Context, n name) (*metadata, error) {
 	}
 }
 
-// isRefusal reports whether the catalog has answered, so that the error may concern only one table.
+// isRefusal reports whether the error is the catalog's answer, and may concern only one table.
 func isRefusal(err error) bool {
-	return errors.As(err, new(destination.StatusError)) || destination.IsPermanent(err)
+	return statusOf(err) != 0 && !isBusy(err) || destination.IsPermanent(err)
 }
 
 // confirm fails if a successor has claimed the place. It must come between the load of a table and a change to that table.
@@ -213,11 +213,10 @@ func (u *update) expire(m *metadata, now time.Time, retain time.Duration) (kept 
 // One that the catalog has never been known to show holds up nothing while the catalog refuses its name.
 func (w *writer) drop(ctx context.Context, t *table) (isGone bool, _ error) {
 	m, err := w.catalog.load(ctx, t.name)
-	answer, _ := errors.AsType[destination.StatusError](err)
-	if err != nil && (answer.Code == 0 || t.Published != 0) {
+	if err != nil && (!isRefusal(err) || t.Published != 0) {
 		return false, err
 	}
-	isGone = err == nil || answer.Code == http.StatusBadRequest
+	isGone = err == nil || statusOf(err) == http.StatusBadRequest
 	if m != nil && m.Properties[placeProperty] == w.identity.Place {
 		if err = w.confirm(ctx); err == nil {
 			err = w.catalog.drop(ctx, t.name, m)

@@ -74,6 +74,16 @@ func (c restCatalog) close() { c.Close() }
 func tablesPath(n name) string { return "namespaces/" + url.PathEscape(n.Namespace) + "/tables" }
 func tablePath(n name) string  { return tablesPath(n) + "/" + url.PathEscape(n.Table) }
 
+// statusOf returns 0 unless the error is an answer of the catalog's.
+func statusOf(err error) int {
+	answer, _ := errors.AsType[destination.StatusError](err)
+	return answer.Code
+}
+
+func isBusy(err error) bool {
+	return slices.Contains([]int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, statusOf(err))
+}
+
 // errorModel begins the body of a catalog's error. Its type may be any.
 var errorModel = regexp.MustCompile(`^\s*\{\s*"error"\s*:\s*\{`)
 

@@ -1,6 +1,8 @@
 package iceberg
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -12,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/files"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -23,11 +27,14 @@ type strictCatalog struct {
 	tables map[string]*metadata
 	// refused has the status for each request about some tables.
 	refused map[string]int
+	// isBusy has the first request of each method and path get 503, after its effect. seen has those.
+	isBusy bool
+	seen   map[string]bool
 }
 
 func withCatalog(t *testing.T, params string) (*fixture, *strictCatalog) {
 	t.Parallel()
-	c := &strictCatalog{TB: t, tables: map[string]*metadata{}, refused: map[string]int{}}
+	c := &strictCatalog{TB: t, tables: map[string]*metadata{}, refused: map[string]int{}, seen: map[string]bool{}}
 	server := httptest.NewServer(c)
 	t.Cleanup(server.Close)
 	return newFixture(t, "catalog="+server.URL+"&"+params), c
@@ -75,6 +82,9 @@ func (c *strictCatalog) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		c.tables[table] = m
 		c.apply(m, request)
+	}
+	if call := r.Method + r.URL.Path; c.isBusy && !c.seen[call] {
+		c.seen[call], status = true, http.StatusServiceUnavailable
 	}
 	if status != 0 {
 		http.Error(w, fmt.Sprintf(`{"error": {"message": "no", "type": "Refusal", "code": %d}}`, status), status)
@@ -154,4 +164,28 @@ func TestARefusedNameHoldsUpOnlyTheWatermarkAndOnlyWhileItsTableLasts(t *testing
 	c.refuse("b", http.StatusForbidden)
 	must(t, w.Define(ddl(f.tables[1], nil)))
 	sinktest.Fails(t, w.Flush(at(40)), "403")
+}
+
+// repeatingPlace loses the reply to each Create, and tries again.
+type repeatingPlace struct{ files.Place }
+
+func (p repeatingPlace) Create(ctx context.Context, name string, data []byte) error {
+	return cmp.Or(p.Place.Create(ctx, name, data), p.Place.Create(ctx, name, data))
+}
+
+func TestAFlushOutlastsABusyCatalogAndLostReplies(t *testing.T) {
+	f, c := withCatalog(t, "")
+	connect := f.connectPlace
+	f.connectPlace = func(env destination.Environment) (files.Place, error) {
+		place, err := connect(env)
+		return repeatingPlace{place}, err
+	}
+	w := f.open()
+	c.mu.Lock()
+	c.isBusy = true
+	c.mu.Unlock()
+	must(t, w.put(sinktest.Row(1, 1, "", 1)), w.Flush(at(1)), w.Define(ddl(f.tables[1], nil)), w.Flush(at(2)))
+	if f.shown(w, "a") != "map[1:]" || w.loaded(f, "b") != nil || len(f.rescans) > 0 {
+		t.Errorf("readers get %s, after %d rescans", f.shown(w, "a"), len(f.rescans))
+	}
 }

@@ -65,14 +65,16 @@ func TestNarrowedRowsLeaveTheTableAndItsTagDuringAReplay(t *testing.T) {
 	inBubble(t, "", func(t *testing.T, f *fixture) {
 		w, a := f.open(), keys.Set{row.Range(1)}
 		must(t, w.put(sinktest.Row(1, 1, "secret", 100)), w.Flush(at(100)))
-		w.part.Scope = func() destination.Scope { return destination.Scope{Start: destination.Start{Owed: a, Narrowed: a}} }
-		must(t, w.Define(sinktest.Listing(f.tables...)), w.clear(1), w.put(sinktest.Row(1, 2, "", 2)), w.endWindows())
+		w.part.Scope = func() destination.Scope {
+			return destination.Scope{Start: destination.Start{Owed: a, Narrowed: row.Ranges([]int64{1, 2})}}
+		}
+		must(t, w.Define(sinktest.Listing(f.tables[0])), w.clear(1), w.put(sinktest.Row(1, 2, "", 2)), w.endWindows())
 		for range 2 {
 			must(t, w.put(sinktest.Row(1, 2, "", 3)), w.Flush(at(3, a...)))
 			synctest.Wait()
 		}
-		if got := f.shown(w, "a") + f.tagged(w); got != "map[2:]map[2:]" {
-			t.Error("readers get", got)
+		if got := f.shown(w, "a") + f.tagged(w); got != "map[2:]map[2:]" || w.loaded(f, "b") != nil {
+			t.Error("the removed table is still there, or readers get", got)
 		}
 	})
 }

@@ -47,7 +47,7 @@ type entry struct {
 	Published int64 `json:"published,string"`
 	// Lacking says that all its rows must come again. It stays until a stream owes them.
 	Lacking bool `json:"lacking,omitempty"`
-	// Narrowed says that its last whole snapshot has what new rules withhold, so that readers get it as it loads.
+	// Narrowed says that its last whole snapshot has what new rules withhold, so that it is shown as it loads, or dropped, at once.
 	Narrowed bool `json:"narrowed,omitempty"`
 }
 

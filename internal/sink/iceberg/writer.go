@@ -100,12 +100,14 @@ func (w *writer) allTables() []*table { return slices.Collect(maps.Values(w.tabl
 
 func (w *writer) folderOf(t *table) folder { return folder{w.lake, t.name, w.number + 1} }
 
-// each works on tables side by side.
+// each works on tables side by side. It begins a table's work again while the catalog is busy.
 func (w *writer) each(tables []*table, do func(context.Context, *table) error) error {
 	group, ctx := errgroup.WithContext(w.ctx)
 	group.SetLimit(concurrentTables)
 	for _, t := range tables {
-		group.Go(func() error { return contain.Run(func() error { return do(ctx, t) }) })
+		group.Go(func() error {
+			return destination.Repeat(ctx, w.part.Report, isBusy, func() error { return contain.Run(func() error { return do(ctx, t) }) })
+		})
 	}
 	return group.Wait()
 }
