@@ -24,6 +24,7 @@ These pages stay for their measurements. What the middle column does not name st
 | [The log's storage](log-storage.md) | Dropping only the oldest changes from a full disk | [Keeping what streams wait for](log-by-slice.md) |
 | [Fitting a destination](sink-convergence.md) | A way for each sink to learn a limit on size | [One way for all](size-limits.md) |
 | [Rules that follow renames](lineage.md), [tables that are held back](held-tables.md) | The lineage, look-alikes and samples of rows | [An allow-list that only commands write](allow-list.md) |
+| [What a replay may send](replays.md) | Today's rules, guessed onto the past | [Rules apply forwards](rules-apply-forwards.md) |
 | [PostgreSQL](postgres.md) | Emptying a table before it is loaded again | [Overwriting, then sweeping](overwrite-and-sweep.md) |
 
 ## All pages

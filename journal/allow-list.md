@@ -72,7 +72,7 @@ It missed two faults that a tester found by hand. With two tables renamed out, e
 
 A replay reads times before the command. The command therefore walks the DDLs forward under the former list, and then backward from the new one, and stores each version for which the name would say something else. A verdict changes only at a DDL, where the stream has a schema change to hang it on.
 
-Before the list's first time nothing says what a name meant. The first version kept one timestamp, since which names meant what streams had checked. That leaked, and [the former rules](replays.md) have replaced it.
+Before the list's first time nothing says what a name meant. The first version kept one timestamp, since which names meant what streams had checked. That leaked, and so did [the former rules](replays.md). [Rules now apply forwards](rules-apply-forwards.md).
 
 ## Migration
 

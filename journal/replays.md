@@ -1,6 +1,6 @@
 # What a replay may send
 
-It replaces the first version's [rule for the past](allow-list.md#the-past). The code is `internal/tidb/view/past.go`.
+It replaced the first version's [rule for the past](allow-list.md#the-past). It was never released: [rules now apply forwards](rules-apply-forwards.md).
 
 ## The problem
 

@@ -36,9 +36,10 @@ func TestAConsumersTokenReadsNoLegOfANarrowedSubscription(t *testing.T) {
 
 	// Slices end at the keys of any rows. A layout with no version has only addresses.
 	sh.ok(`fairfeed subscription create eu-some --table 'shop.*' --where 'tenant = 1'` + as + `admin.token`)
-	sh.prints(call("GetLayout", `{"name": "orders"}`), "version")
+	sh.ok(`fairfeed subscription create eu-all --table 'shop.*'` + as + `admin.token`)
+	sh.prints(call("GetLayout", `{"name": "eu-all"}`), "version")
 	sh.fails(call("GetLayout", `{"name": "lake"}`), "does not cover")
-	for _, command := range []string{call("GetLayout", `{}`), call("GetLayout", `{"name": "eu-some"}`), call("Open", `{"name": "eu-some", "peek": true}`)} {
+	for _, command := range []string{call("GetLayout", `{}`), call("GetLayout", `{"name": "orders"}`), call("GetLayout", `{"name": "eu-some"}`), call("Open", `{"name": "eu-some", "peek": true}`)} {
 		if answer := sh.ok(command); strings.Contains(answer, "version") || !strings.Contains(answer, puller) {
 			t.Errorf("%s answers %s", command, answer)
 		}

@@ -118,13 +118,15 @@ func (in *invocation) confirmChange(request *fairfeedv1.ChangeSubscriptionReques
 			return err
 		}
 		spec, listed := sub.GetSpec(), sub.GetListChange()
-		withholds := len(spec.GetColumns())+len(spec.GetWhere())+len(filter.Withheld(spec.GetTables())) > 0
+		withholds := len(spec.GetColumns())+len(spec.GetWhere())+len(filter.Barred(spec.GetTables())) > 0
 		if withholds {
 			request.Confirmed = listed.GetDigest()
 		}
 		if listed.GetNewlySentCount() > 0 && (withholds || clears) {
 			in.printListChange(listed)
 			question, clears = fmt.Sprintf("Change subscription %s, and send these?", request.Name), true
+		} else if clears {
+			in.printListChange(listed)
 		}
 	}
 	if !clears {

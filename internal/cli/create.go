@@ -19,7 +19,7 @@ func newCreateCommand() *cobra.Command {
 
 By default it delivers the present rows, then every later change. Repeating an
 identical create succeeds. A raw key is text, in which \xNN is any byte, or hex:DIGITS.`,
-		Example: `  fairfeed subscription create billing --table 'shop.order*' --table '!shop.orders_tmp*'
+		Example: `  fairfeed subscription create billing --table 'shop.order*' --table '-shop.orders_tmp*'
   fairfeed subscription create reports --table 'shop.*' --sink 'postgres://feed@db1/reports?password=secret:db' --wait
   fairfeed subscription create fraud --table shop.orders --where 'total > 1000' --start 10m
   fairfeed subscription create carts --prefix cart/

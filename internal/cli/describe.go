@@ -13,6 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
 	"github.com/fairfeed/fairfeed/internal/front/monitor"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // maxListed bounds the ranges that a page names. JSON has them all.
@@ -41,7 +42,10 @@ func newDescribeCommand() *cobra.Command {
 			return err
 		}
 		if *asYAML {
-			return writeYAML(cmd.OutOrStdout(), sub.GetSpec())
+			spec, implied := sub.GetSpec(), sub.GetImpliedRules()
+			spec.Tables = filter.Append(spec.Tables, implied.GetTables())
+			spec.Columns, spec.Where = append(spec.Columns, implied.GetColumns()...), append(spec.Where, implied.GetWhere()...)
+			return writeYAML(cmd.OutOrStdout(), spec)
 		}
 		return in.show(sub, func(p page) {
 			p.settings(sub)

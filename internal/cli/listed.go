@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -39,11 +40,18 @@ func listLines(listed *fairfeedv1.ListChange) (lines [][2]string) {
 			lines, label = append(lines, [2]string{label, text}), ""
 		}
 	}
-	add("Newly sent:", listed.GetNewlySent())
-	if more := listed.GetNewlySentCount() - uint64(len(listed.GetNewlySent())); more > 0 {
-		add("", []string{fmt.Sprintf("and %d more", more)})
+	addSome := func(label string, texts []string, count uint64) {
+		if more := count - uint64(len(texts)); more > 0 {
+			texts = append(slices.Clip(texts), fmt.Sprintf("and %d more", more))
+		}
+		add(label, texts)
 	}
+	addSome("Newly sent:", listed.GetNewlySent(), listed.GetNewlySentCount())
 	add("Will wait:", listed.GetNewlyWaiting())
+	addSome("Left out:", listed.GetLeftOut(), listed.GetLeftOutCount())
+	if listed.GetKept() != "" {
+		add("Kept:", []string{listed.Kept})
+	}
 	if listed.GetNewTablesWait() {
 		add("Note:", []string{"the rules withhold data, so each new table waits until `change --add-table` names it; --new-tables PATTERN admits some beforehand"})
 	}

@@ -61,7 +61,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
-- [After a condition has moved, a seek can make a tool's leftover table wait](leftover-table-waits-after-a-seek.md)
 
 ### Security
 
@@ -833,6 +832,26 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A backtick in a string hid a generated column's source](backtick-hides-generated-columns-source.md)
 - [`LIKE` took one emoji for another](like-takes-one-emoji-for-another.md)
 - [An emptied or removed access file left every token valid](missing-access-file-keeps-tokens.md)
+- [A replay left out a table that had lost a partition](replay-skips-table-for-dropped-partition.md)
+- [A replay, or a stream that lagged, left out a permitted column](replay-omits-permitted-column.md)
+- [Taking a dropped column out of a rule sent it](tidied-rule-sends-dropped-column.md)
+- [A table that was cleaned and then admitted came with what had been removed](admitted-table-sends-its-past.md)
+- [An idle file sink replayed a withheld table's past](idle-sink-replays-withheld-past.md)
+- [A first exclusion sent a dropped copy to a consumer that lagged](copy-sent-to-lagging-consumer.md)
+- [Adding a wildcard dropped a renamed table from a replica](wider-rule-drops-renamed-table.md)
+- [Editing one table's columns in a file admitted another](old-rule-admits-withheld-table.md)
+- [An unrelated change dropped a renamed column from a replica](other-change-drops-renamed-column.md)
+- [A first exclusion, or the upgrade, dropped a table named like a tool's](first-exclusion-drops-another-table.md)
+- [The rows that a table got while it waited never came](remedy-loses-waiting-tables-rows.md)
+- [An exclusion before a wildcard was accepted, and did nothing](exclusion-before-wildcard-is-void.md)
+- [A condition for all tables, or `--new-tables`, got a copy past `create`](copy-guard-misses-plain-twins.md)
+- [A subscription made from `describe --yaml` sent a withheld column](printed-file-forgets-inherited-rules.md)
+- [The wider rule protected less](pattern-rules-let-copies-out.md)
+- [Adding and removing a table in one command left it withheld](remove-table-remedy-keeps-withholding.md)
+- [A partition's name told a withheld value](partition-names-tell-withheld-value.md)
+- [A migration passed a stop after an import](migration-passes-a-stop.md)
+- [A lineage of very many tables could not be migrated, or changed](many-tables-never-migrate.md)
+- [After a condition has moved, a seek can make a tool's leftover table wait](leftover-table-waits-after-a-seek.md)
 - [A condition moved to another column of its name, and sent the withheld rows](condition-moves-to-another-column.md)
 - [An epoch just before a rescan's showed an Iceberg table empty](epoch-before-the-rescan-empties-a-table.md)
 - [A replay sent a table that had waited, under a name that was admitted later](replay-sends-a-table-that-waited.md)

@@ -6,6 +6,6 @@
 
 **Cause.** A stream goes by the list as it was stored. The seek follows the DDLs again, and finds that `cards` now has the rows or the name of a table that waited. A tool's table waits with its original, for all of its time.
 
-**Left to try.** Have `admit` treat any table that was sent and now waits as one that leaves the copy, so that the seek must answer for it.
+**Fix.** Such a rule [now withholds](../rules-apply-forwards.md), so no wildcard sends a tool's table. One that is already sent stays listed, with its own terms, and leaves only by a stop.
 
-**Test.** `view.TestASeekKeepsALeftoverTableThatWasSent` is expected to fail.
+**Test.** `view.TestAConditionThatMovesLeaksNothing`, whose model fails if a table that was sent comes to wait, and `view.TestACommandAnswersForAllThatACopyWouldLose`.

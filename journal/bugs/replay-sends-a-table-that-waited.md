@@ -9,4 +9,4 @@ The model missed it, since its oracle takes a copy into a name that is admitted 
 
 **Fixed.** The exception is deleted. Such a table is left out, and the status says so. 12,000 new histories from 8,000,001 pass.
 
-**Test.** `view.TestWhatAReplaySends`.
+**Test.** `view.TestWhatAStreamSendsOfThePast`.

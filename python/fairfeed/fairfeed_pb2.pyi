@@ -546,6 +546,16 @@ class Heartbeat(_message.Message):
     waiting_for: str
     def __init__(self, waiting_for: _Optional[str] = ...) -> None: ...
 
+class ImpliedRules(_message.Message):
+    __slots__ = ["columns", "tables", "where"]
+    COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    WHERE_FIELD_NUMBER: _ClassVar[int]
+    columns: _containers.RepeatedScalarFieldContainer[str]
+    tables: _containers.RepeatedScalarFieldContainer[str]
+    where: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., columns: _Optional[_Iterable[str]] = ..., where: _Optional[_Iterable[str]] = ...) -> None: ...
+
 class Index(_message.Message):
     __slots__ = ["invisible", "name", "parts", "primary", "unique"]
     class Part(_message.Message):
@@ -598,20 +608,26 @@ class Lack(_message.Message):
     def __init__(self, database: _Optional[str] = ..., table: _Optional[str] = ..., reason: _Optional[str] = ..., remedy: _Optional[str] = ...) -> None: ...
 
 class ListChange(_message.Message):
-    __slots__ = ["digest", "history_lost", "new_tables_wait", "newly_sent", "newly_sent_count", "newly_waiting"]
+    __slots__ = ["digest", "history_lost", "kept", "left_out", "left_out_count", "new_tables_wait", "newly_sent", "newly_sent_count", "newly_waiting"]
     DIGEST_FIELD_NUMBER: _ClassVar[int]
     HISTORY_LOST_FIELD_NUMBER: _ClassVar[int]
+    KEPT_FIELD_NUMBER: _ClassVar[int]
+    LEFT_OUT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LEFT_OUT_FIELD_NUMBER: _ClassVar[int]
     NEWLY_SENT_COUNT_FIELD_NUMBER: _ClassVar[int]
     NEWLY_SENT_FIELD_NUMBER: _ClassVar[int]
     NEWLY_WAITING_FIELD_NUMBER: _ClassVar[int]
     NEW_TABLES_WAIT_FIELD_NUMBER: _ClassVar[int]
     digest: str
     history_lost: bool
+    kept: str
+    left_out: _containers.RepeatedScalarFieldContainer[str]
+    left_out_count: int
     new_tables_wait: bool
     newly_sent: _containers.RepeatedScalarFieldContainer[str]
     newly_sent_count: int
     newly_waiting: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, newly_sent: _Optional[_Iterable[str]] = ..., newly_sent_count: _Optional[int] = ..., new_tables_wait: bool = ..., history_lost: bool = ..., newly_waiting: _Optional[_Iterable[str]] = ..., digest: _Optional[str] = ...) -> None: ...
+    def __init__(self, newly_sent: _Optional[_Iterable[str]] = ..., newly_sent_count: _Optional[int] = ..., new_tables_wait: bool = ..., history_lost: bool = ..., newly_waiting: _Optional[_Iterable[str]] = ..., digest: _Optional[str] = ..., left_out: _Optional[_Iterable[str]] = ..., left_out_count: _Optional[int] = ..., kept: _Optional[str] = ...) -> None: ...
 
 class ListSubscriptionsRequest(_message.Message):
     __slots__ = ["await_pullers"]
@@ -1127,7 +1143,7 @@ class SubscribeResponse(_message.Message):
     def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., changes: _Optional[_Union[Changes, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., snapshot_finished: _Optional[_Union[SnapshotFinished, _Mapping]] = ..., rewind: _Optional[_Union[Rewind, _Mapping]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., clear: _Optional[_Union[PartKeys, _Mapping]] = ..., reassigned: _Optional[_Union[PartKeys, _Mapping]] = ..., clear_own: _Optional[_Union[PartKeys, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., tables: _Optional[_Union[Tables, _Mapping]] = ..., schema_change: _Optional[_Union[SchemaChange, _Mapping]] = ..., transactions: _Optional[_Union[Transactions, _Mapping]] = ...) -> None: ...
 
 class Subscription(_message.Message):
-    __slots__ = ["awaits_import", "checkpoint_ts", "collector_lifetime_seconds", "create_time", "edition", "effects", "etcd_error", "generation", "hold_expire_time", "lack_count", "lacks", "list_change", "now_ts", "over_capacity", "parts", "passed_keys", "protection", "resolved_ts", "scan", "shards", "silent_pullers", "slowest_shards", "spec", "start_ts", "state", "state_reason", "table_count", "table_names", "watermark_ts"]
+    __slots__ = ["awaits_import", "checkpoint_ts", "collector_lifetime_seconds", "create_time", "edition", "effects", "etcd_error", "generation", "hold_expire_time", "implied_rules", "lack_count", "lacks", "list_change", "now_ts", "over_capacity", "parts", "passed_keys", "protection", "resolved_ts", "scan", "shards", "silent_pullers", "slowest_shards", "spec", "start_ts", "state", "state_reason", "table_count", "table_names", "watermark_ts"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     AWAITS_IMPORT_FIELD_NUMBER: _ClassVar[int]
@@ -1141,6 +1157,7 @@ class Subscription(_message.Message):
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     HELD: Subscription.State
     HOLD_EXPIRE_TIME_FIELD_NUMBER: _ClassVar[int]
+    IMPLIED_RULES_FIELD_NUMBER: _ClassVar[int]
     LACKS_FIELD_NUMBER: _ClassVar[int]
     LACK_COUNT_FIELD_NUMBER: _ClassVar[int]
     LIST_CHANGE_FIELD_NUMBER: _ClassVar[int]
@@ -1175,6 +1192,7 @@ class Subscription(_message.Message):
     etcd_error: str
     generation: int
     hold_expire_time: _timestamp_pb2.Timestamp
+    implied_rules: ImpliedRules
     lack_count: int
     lacks: _containers.RepeatedCompositeFieldContainer[Lack]
     list_change: ListChange
@@ -1195,7 +1213,7 @@ class Subscription(_message.Message):
     table_count: int
     table_names: _containers.RepeatedScalarFieldContainer[str]
     watermark_ts: int
-    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., edition: _Optional[int] = ..., state: _Optional[_Union[Subscription.State, str]] = ..., state_reason: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., watermark_ts: _Optional[int] = ..., checkpoint_ts: _Optional[int] = ..., now_ts: _Optional[int] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., scan: _Optional[_Union[ScanStatus, _Mapping]] = ..., shards: _Optional[_Union[ShardCounts, _Mapping]] = ..., slowest_shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., hold_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., collector_lifetime_seconds: _Optional[float] = ..., over_capacity: _Optional[str] = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., awaits_import: bool = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ..., silent_pullers: _Optional[_Iterable[str]] = ..., etcd_error: _Optional[str] = ..., protection: _Optional[_Union[Protection, _Mapping]] = ..., table_count: _Optional[int] = ..., table_names: _Optional[_Iterable[str]] = ..., list_change: _Optional[_Union[ListChange, _Mapping]] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ...) -> None: ...
+    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., edition: _Optional[int] = ..., state: _Optional[_Union[Subscription.State, str]] = ..., state_reason: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., watermark_ts: _Optional[int] = ..., checkpoint_ts: _Optional[int] = ..., now_ts: _Optional[int] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., scan: _Optional[_Union[ScanStatus, _Mapping]] = ..., shards: _Optional[_Union[ShardCounts, _Mapping]] = ..., slowest_shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., hold_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., collector_lifetime_seconds: _Optional[float] = ..., over_capacity: _Optional[str] = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., awaits_import: bool = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ..., silent_pullers: _Optional[_Iterable[str]] = ..., etcd_error: _Optional[str] = ..., protection: _Optional[_Union[Protection, _Mapping]] = ..., table_count: _Optional[int] = ..., table_names: _Optional[_Iterable[str]] = ..., list_change: _Optional[_Union[ListChange, _Mapping]] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., implied_rules: _Optional[_Union[ImpliedRules, _Mapping]] = ...) -> None: ...
 
 class SubscriptionSpec(_message.Message):
     __slots__ = ["columns", "copy", "copy_by_name", "keys_only", "name", "new_tables", "parts", "prefixes", "previous_values", "priority", "ranges", "renames", "scan_rows_per_second", "sink", "start", "start_ts", "swaps", "tables", "where"]

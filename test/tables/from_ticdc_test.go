@@ -43,6 +43,8 @@ func TestFiveChangefeedsMoveOverWithNoGap(t *testing.T) {
 		k.expect(t, fmt.Sprintf("fairfeed from-ticdc --config %q --start-ts %d %s > %q", file, checkpoint, hosts.Replace(flags), filepath.Join(dir, name+".yaml")))
 		names = append(names, name)
 	}
+	// Its exclusions guard no secret, which the operator must say.
+	k.expect(t, fmt.Sprintf(`sed -i "s/- '!/- '-/" %q/1-mysql.yaml`, dir))
 	k.expect(t, fmt.Sprintf("fairfeed apply --force --timeout 2m -f %q", dir))
 	s.run("ALTER TABLE orders ADD currency CHAR(3) NOT NULL DEFAULT 'EUR'; INSERT orders VALUES (3, 10, 3.5, 'USD'); TRUNCATE items; INSERT items VALUES (2)")
 	legacy.run("CREATE TABLE orders_16 LIKE orders_bak; INSERT orders_16 VALUES (16)")

@@ -39,7 +39,7 @@ func TestEveryInterfaceHasTypedRows(t *testing.T) {
 	source.put(orders, [2]int64{orders.id, 1}, map[int64]int64{3: 30})
 	source.commit()
 	lab.expect(t, `printf '\xef\xbb\xbf# billing\r\nshop.order*\r\n' >rules
-		fairfeed subscription create billing --table @rules --table '!shop.orders_tmp*' --previous-values`, "shop.order*", "!shop.orders_tmp*")
+		fairfeed subscription create billing --table @rules --table '-shop.orders_tmp*' --previous-values`, "shop.order*", "-shop.orders_tmp*")
 	orders.columns = append(orders.columns, 4)
 	source.commit()
 	source.put(orders, [2]int64{orders.id, 1}, map[int64]int64{3: 31, 4: 41})

@@ -141,6 +141,8 @@ type operator struct {
 	resumesExactly bool
 	// rescanned has the physical ids whose rows must be read from the store after some time.
 	rescanned map[int64]uint64
+	// hasAsked says that a command may have made a table wait.
+	hasAsked bool
 	// changes counts those that it has applied.
 	changes int
 	// restore imports an earlier export.
@@ -163,6 +165,7 @@ func newOperatorOf(ctx context.Context, lab *lab, source *source, number int, st
 		o.stored, o.byEpoch = map[uint32][]byte{}, map[[2]uint64][]byte{}
 	}
 	spec.Name, spec.Tables, spec.Copy, spec.Renames = o.name, []string{"shop.*", "other.*"}, fairfeedv1.SubscriptionSpec_OWN, dropRenamed
+	spec.NewTables = []string{"shop.*", "attic.*"} // So the rules for columns and rows keep no table waiting.
 	o.noSnapshot = spec.Start == fairfeedv1.SubscriptionSpec_NOW
 	must(lab.api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
 	o.createdTS = source.now()
@@ -212,6 +215,11 @@ func (o *operator) operate(count int) error {
 }
 
 func (o *operator) catchUp() error {
+	if o.hasAsked && (o.rules.onlyKeys || o.rules.lowestKey > 0) {
+		if err := o.admit(); err != nil {
+			return err
+		}
+	}
 	end := o.source.now()
 	for part := range o.parts {
 		if err := o.read(part, end, true, true); err != nil {
@@ -227,8 +235,33 @@ func (o *operator) timeSince(ts uint64) uint64 {
 	return states[o.random.IntN(len(states))].ts
 }
 
+// admit names every table. Under a rule for columns or rows, one that was recovered stops the stream, or waits after a command.
+func (o *operator) admit() error {
+	request := &fairfeedv1.ChangeSubscriptionRequest{Name: o.name, NewTables: new(fairfeedv1.Rules)}
+	for _, t := range o.source.tables {
+		request.NewTables.Rules = append(request.NewTables.Rules, databaseNames[t.database]+"."+t.name)
+	}
+	o.logf("admit at %d", o.source.now())
+	_, err := insist(o.ctx, func() (*fairfeedv1.Subscription, error) { return o.api.ChangeSubscription(o.ctx, request) })
+	o.hasAsked = false
+	return err
+}
+
+func asksForTable(err error) bool { return strings.Contains(fmt.Sprint(err), "--add-table") }
+
 // read applies a part's batches until it has reached ts, or a watermark there.
 func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
+	err := o.readOnce(part, ts, whole, acknowledge)
+	if !asksForTable(err) {
+		return err
+	}
+	if err := o.admit(); err != nil {
+		return err
+	}
+	return o.readOnce(part, ts, whole, acknowledge)
+}
+
+func (o *operator) readOnce(part uint32, ts uint64, whole, acknowledge bool) error {
 	stream, err := o.api.Subscribe(o.ctx, o.name, client.Options{Part: part, Position: o.stored[part]})
 	if status.Code(err) == codes.Aborted {
 		stream, err = o.api.Subscribe(o.ctx, o.name, client.Options{Part: part})
@@ -241,10 +274,17 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 		AllowRepeats: true, Positions: func(context.Context) ([][]byte, error) { return slices.Collect(maps.Values(o.byEpoch)), nil },
 	})
 	defer batches.Close()
-	for {
+	for acknowledged := []byte(nil); ; {
 		batch, err := batches.Next(o.ctx)
 		if err == nil {
 			err = o.copy.apply(batch)
+		}
+		if asksForTable(err) && acknowledged != nil { // The stream has ended, perhaps before it has passed that on.
+			if _, err := insist(o.ctx, func() (any, error) {
+				return o.api.Ack(o.ctx, &fairfeedv1.AckRequest{Name: o.name, Position: acknowledged})
+			}); err != nil {
+				return err
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("part %d: %w", part, err)
@@ -260,6 +300,7 @@ func (o *operator) read(part uint32, ts uint64, whole, acknowledge bool) error {
 		}
 		if acknowledge = acknowledge || o.resumesExactly && o.stored == nil; acknowledge {
 			stream.Ack(batch.Position)
+			acknowledged = batch.Position
 		}
 		if batch.TS >= ts && (!whole || batch.Watermark != 0) {
 			o.logf("part %d reads to %d, and acknowledges: %v", part, batch.TS, acknowledge)
@@ -283,9 +324,15 @@ func insist[T any](ctx context.Context, request func() (T, error)) (T, error) {
 	}
 }
 
-// ask follows the remedy of the one refusal that is allowed: a subscription with no snapshot is sent no rows unasked.
+// ask follows the remedies of the refusals that are allowed: a copy loses no table unasked, and a subscription with no snapshot is sent no rows.
 func (o *operator) ask(request func() (*fairfeedv1.Subscription, error)) error {
+	defer func() { o.hasAsked = true }()
 	_, err := insist(o.ctx, request)
+	if asksForTable(err) {
+		if err = o.admit(); err == nil {
+			_, err = insist(o.ctx, request)
+		}
+	}
 	if !o.noSnapshot || !strings.Contains(fmt.Sprint(err), "let every part acknowledge first") {
 		return err
 	}
@@ -304,7 +351,7 @@ func (o *operator) changeTables() error { return o.toggle([]int{shop, attic, att
 func (o *operator) toggle(database int) error {
 	rule := databaseNames[database] + ".*"
 	if o.rules.follows[database] = !o.rules.follows[database]; !o.rules.follows[database] {
-		rule = "!" + rule
+		rule = "-" + rule
 	}
 	return o.change(&fairfeedv1.ChangeSubscriptionRequest{AddTables: []string{rule}, Snapshot: o.noSnapshot && o.rules.follows[database]})
 }
@@ -409,7 +456,7 @@ func (o *operator) exportOrImport() error {
 	parts, rules := o.parts, o.rules
 	o.restore = func() error {
 		o.logf("delete and import")
-		o.parts, o.rules, o.restore = parts, rules, nil
+		o.parts, o.rules, o.restore, o.hasAsked = parts, rules, nil, true
 		tries := 0
 		_, err := insist(o.ctx, func() (any, error) {
 			tries++

@@ -140,7 +140,7 @@ func (g replicaRig) importBehindADDL(t *testing.T) {
 
 func (g replicaRig) importBehindARename(t *testing.T) {
 	s, r := g.start(t, "hidden", "CREATE TABLE staff (id INT PRIMARY KEY, ssn INT)")
-	r.create(g.uri(""), "--columns '!ssn'")
+	r.create(g.uri(""), "--columns '!ssn' --new-tables '*.*'")
 	g.awaitSink(t, r.name, s.landed())
 	export := must(exportOf(t.Context(), g.api, r.name))
 	s.run("CREATE TABLE users (id INT PRIMARY KEY, age INT, ssn CHAR(9)); INSERT users VALUES (1, 2, 'secret'); ALTER TABLE users RENAME COLUMN ssn TO tax_id")

@@ -33,7 +33,7 @@ func TestAReconnectPutsNoTableUnderAnothersCondition(t *testing.T) {
 	n.commit("INSERT INTO old VALUES (3, 9); RENAME TABLE old TO hidden")
 	n.expect(`sub change --add-table $n.hidden --changes-only`)
 	read(nil)
-	if got, _ := read(at); !slices.Contains(got, "3") {
+	if got, _ := read(at); !slices.Equal(got, []string{"3"}) {
 		t.Errorf("it sends the rows %q", got)
 	}
 }

@@ -39,6 +39,10 @@ func TestASharedStagingTableNarrowsNoWholeTable(t *testing.T) {
 			if c.create != excluded {
 				mend += ` --add-table $n.orders`
 			}
+			if name == "followed" { // Its copy of the staging table would lose a column.
+				n.expect(`! `+mend, "--add-table 'followed_work.stage'")
+				mend += ` --add-table ${n}_work.stage`
+			}
 			n.expect(mend+`; consume`, `{"id":12,"region":9,"card":"new"}`)
 		})
 	}

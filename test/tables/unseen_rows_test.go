@@ -185,10 +185,10 @@ func TestACopyFromBeforeItsTopicLosesTheRowsThatGo(t *testing.T) {
 			c.ask("resume", "")
 			c.run(emptying)
 		}},
-		"untestable": {"{table}", "--where '*.b: n > 0' --where '*.*: TRUE'", func(c takeover) {
+		"untestable": {"{table}", "--where '*.b: n > 0' --where 'untestable.*: TRUE'", func(c takeover) {
 			c.run("ALTER TABLE b DROP n")
 			c.expect(c.t, "until fairfeed subscription describe untestable | grep -q 'does not suit'; do sleep 0.2; done")
-			c.ask("change", "--force --where '*.b: id < 9' --where '*.*: TRUE'")
+			c.ask("change", "--force --where '*.b: id < 9'")
 			c.run("DELETE FROM b WHERE id >= 9")
 		}},
 		"succeeded": {"{table}", "", func(c takeover) {
@@ -290,7 +290,7 @@ func TestReadersOfEventsGetNoOldRowAsANewOne(t *testing.T) {
 	k := startTopics(t)
 	for name, flags := range map[string]string{
 		"changes": "--snapshot=no", "rows": "", "parts": "--parts 2",
-		"picked": "--where 'picked.a: n >= 0' --new-tables 'picked.*' --new-tables 'picked_out.*'",
+		"picked": "--where 'picked.a: n >= 0' --table picked.keyless --table picked.p --new-tables 'picked.*' --new-tables 'picked_out.*'",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

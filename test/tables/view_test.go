@@ -93,7 +93,7 @@ func TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL(t *testing.T) {
 	lab := startLab(t)
 	source, random := newSource(t, lab.store, *seed), rand.New(rand.NewPCG(*seed, 4))
 	const create = `fairfeed subscription create --table 'shop.*' --renames=drop --columns '!/^c.*[0-3]$.*/' `
-	lab.expect(t, create+`all --where 'id < 3'; `+create+`some --where 'shop./[02468]$.*/: id < 3' --new-tables '*.*'`)
+	lab.expect(t, create+`all --where 'id < 3' --new-tables '*.*'; `+create+`some --where 'shop./[02468]$.*/: id < 3' --new-tables '*.*'`)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	replicas, doubted := map[string]*replica{"all": {}, "some": {}}, make(map[string][][2]uint64)

@@ -170,7 +170,7 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.expect(`create --table "!$n.users" --table $n.staff; consume; sub delete --force
 				create --columns '!ssn' --where "$n.users: tenant = 1" --table $n.staff; consume`, "cy", "cy")
 			n.commit("DROP TABLE users; CREATE TABLE scratch LIKE staff; INSERT INTO scratch SELECT * FROM staff")
-			n.expect(`sub delete --force; create --table "!$n.scratch*"; consume`, "cy")
+			n.expect(`sub delete --force; ! create --table "!$n.scratch*"; create --table "-$n.scratch*"; consume`, `"staff": it has every column`, "cy")
 			n.commit("UPDATE scratch SET name = 'ed'; RENAME TABLE staff TO former, scratch TO staff")
 			n.expect(`consume`, `"ed"`)
 		},
@@ -260,7 +260,8 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 		"lagging": func(n narrowed) {
 			n.expect(`create --columns id; consume`)
 			n.commit("UPDATE users SET tenant = 7 WHERE id = 1; ALTER TABLE users RENAME COLUMN ssn TO tax; TRUNCATE users")
-			n.expect(`sub change --force --columns '!tax, !name'; consume`, `{"id":1,"tenant":7}`)
+			n.commit("INSERT INTO users (id, tenant) VALUES (3, 8)")
+			n.expect(`sub change --force --columns '!tax, !name'; consume`, "update\tlagging.users\t"+`{"id":1}`, `{"id":3,"tenant":8}`)
 		},
 		"back": func(n narrowed) {
 			before := n.query("CALL sys.landed()")[0][0]
@@ -269,7 +270,7 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.expect(`sub delete --force; create --columns '!tax' --where "$n.people: tenant = 1" --snapshot --start `+before+`; consume`, "ann")
 		},
 		"forward": func(n narrowed) {
-			n.expect(`create --columns '!ssn' --where 'tenant = 1'`)
+			n.expect(`create --columns '!ssn' --where 'tenant = 1' --new-tables '*.*'`)
 			n.commit("CREATE TABLE later (id INT PRIMARY KEY, tenant INT, ssn TEXT); INSERT INTO later VALUES (8, 1, 'SECRET'); ALTER TABLE later RENAME COLUMN ssn TO tax")
 			n.expect(`! fairfeed consume $n --until now && [[ $(sub describe) != *"has stopped"* ]]`)
 			n.expect(`! consume; sub describe`, "failed", `its stream has stopped: table "forward"."later": its column "tax"`)
@@ -312,7 +313,7 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.expect(`sub change --force --where 'former = 1'; consume`, `{"id":1,"former":1,"name":"ann","tenant":1}`)
 		},
 		"unsuited": func(n narrowed) {
-			n.expect(`create --columns '!ssn' --where 'tenant = 1'`)
+			n.expect(`create --columns '!ssn' --where 'tenant = 1' --new-tables '*.*'`)
 			n.commit("CREATE TABLE logs (id INT PRIMARY KEY); INSERT INTO logs VALUES (6)")
 			n.expect(`! consume; sub describe`, "failed", "a --where that suits it")
 			n.expect(`sub change --force --where '' --where "$n.users: tenant = 1"; consume`, `{"id":6}`)
@@ -385,4 +386,22 @@ func TestRulesWithNoListGetOneAsOfTheirPositionHoweverLateItIsMissed(t *testing.
 		}
 		n.expect(`consume`, `{"id":1}`)
 	}
+}
+
+// The last release kept no list for a pattern.
+func TestRulesOfTheLastReleaseGetAList(t *testing.T) {
+	t.Parallel()
+	f := startFront(t)
+	n := narrowed{f.createDatabase(t, "shop"), f.lab}
+	n.commit("CREATE TABLE cards (id INT PRIMARY KEY, pan TEXT); INSERT INTO cards VALUES (1, 'SECRET'); CREATE TABLE _notes_old (n INT PRIMARY KEY)")
+	n.expect(`create --table '-shop.cards*'`)
+	export := must(f.api.ExportSubscriptions(t.Context(), new(fairfeedv1.ExportSubscriptionsRequest)))
+	export.Subscriptions[0].Spec.Tables[1] = "!shop.cards*"
+	n.expect(`sub delete --force`)
+	must(f.api.ImportSubscriptions(t.Context(), export))
+	await(t, "it has new_tables", func() bool {
+		return len(must(f.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "shop"})).Spec.NewTables) > 0
+	})
+	n.commit(onlineAlter("cards", "id, pan", "ADD a INT") + "; INSERT INTO _notes_old VALUES (77); CREATE TABLE later SELECT 'comes' AS note")
+	n.expect(`consume`, `{"n":77}`, "comes")
 }

@@ -409,7 +409,7 @@ func (x Subscription_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Subscription_State.Descriptor instead.
 func (Subscription_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type SinkStatus_State int32
@@ -471,7 +471,7 @@ func (x SinkStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SinkStatus_State.Descriptor instead.
 func (SinkStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // What bounds a snapshot's speed.
@@ -543,7 +543,7 @@ func (x ScanStatus_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanStatus_Limit.Descriptor instead.
 func (ScanStatus_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Difference_Kind int32
@@ -597,7 +597,7 @@ func (x Difference_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Difference_Kind.Descriptor instead.
 func (Difference_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Whose rows the new rules bring, besides those that a topic's readers find under another key.
@@ -653,7 +653,7 @@ func (x Edit_Brings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Brings.Descriptor instead.
 func (Edit_Brings) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Change_Op int32
@@ -706,7 +706,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Row_Op int32
@@ -762,7 +762,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type TableChange_Removal int32
@@ -812,7 +812,7 @@ func (x TableChange_Removal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableChange_Removal.Descriptor instead.
 func (TableChange_Removal) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -865,7 +865,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type Column_Type int32
@@ -999,7 +999,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type Partitioning_Method int32
@@ -1054,7 +1054,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60, 0}
 }
 
 type LossForecast_Verdict int32
@@ -1104,7 +1104,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -1512,14 +1512,19 @@ type ListChange struct {
 	NewlySent []string `protobuf:"bytes,1,rep,name=newly_sent,json=newlySent,proto3" json:"newly_sent,omitempty"`
 	// How many there are in all.
 	NewlySentCount uint64 `protobuf:"varint,2,opt,name=newly_sent_count,json=newlySentCount,proto3" json:"newly_sent_count,omitempty"`
-	// Whether the rules withhold anything of a particular table, and have a wildcard whose new tables will wait.
+	// Whether the rules withhold anything, and have a wildcard whose new tables will wait.
 	NewTablesWait bool `protobuf:"varint,3,opt,name=new_tables_wait,json=newTablesWait,proto3" json:"new_tables_wait,omitempty"`
 	// The store no longer has the DDLs since the position. newly_sent then has every table that will be sent.
 	HistoryLost bool `protobuf:"varint,4,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
 	// The tables that were sent, and will wait since nothing shows where their rows are from. There are at most 1,000.
 	NewlyWaiting []string `protobuf:"bytes,5,rep,name=newly_waiting,json=newlyWaiting,proto3" json:"newly_waiting,omitempty"`
 	// Stands for all of this. See ChangeSubscriptionRequest.confirmed.
-	Digest        string `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest string `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The tables, columns and rows that the copy loses or will lack, but for tables that are merely removed. There are at most 1,000.
+	LeftOut      []string `protobuf:"bytes,7,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOutCount uint64   `protobuf:"varint,8,opt,name=left_out_count,json=leftOutCount,proto3" json:"left_out_count,omitempty"`
+	// For people: what the sink's destination keeps of those.
+	Kept          string `protobuf:"bytes,9,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,6 +1601,88 @@ func (x *ListChange) GetDigest() string {
 	return ""
 }
 
+func (x *ListChange) GetLeftOut() []string {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *ListChange) GetLeftOutCount() uint64 {
+	if x != nil {
+		return x.LeftOutCount
+	}
+	return 0
+}
+
+func (x *ListChange) GetKept() string {
+	if x != nil {
+		return x.Kept
+	}
+	return ""
+}
+
+// What a subscription withholds because of the DDLs that it has passed. A new one would need these beside its rules.
+type ImpliedRules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []string               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Columns       []string               `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	Where         []string               `protobuf:"bytes,3,rep,name=where,proto3" json:"where,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImpliedRules) Reset() {
+	*x = ImpliedRules{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImpliedRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImpliedRules) ProtoMessage() {}
+
+func (x *ImpliedRules) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImpliedRules.ProtoReflect.Descriptor instead.
+func (*ImpliedRules) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ImpliedRules) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *ImpliedRules) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *ImpliedRules) GetWhere() []string {
+	if x != nil {
+		return x.Where
+	}
+	return nil
+}
+
 type Subscription struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Spec       *SubscriptionSpec      `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1652,14 +1739,15 @@ type Subscription struct {
 	// Set only in the reply to a create, a change or a seek of tables.
 	ListChange *ListChange `protobuf:"bytes,150,opt,name=list_change,json=listChange,proto3" json:"list_change,omitempty"`
 	// Set only in the reply to a preview of a create or a change.
-	Effects       *Effects `protobuf:"bytes,151,opt,name=effects,proto3" json:"effects,omitempty"`
+	Effects       *Effects      `protobuf:"bytes,151,opt,name=effects,proto3" json:"effects,omitempty"`
+	ImpliedRules  *ImpliedRules `protobuf:"bytes,152,opt,name=implied_rules,json=impliedRules,proto3" json:"implied_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1759,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[5]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1772,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Subscription) GetSpec() *SubscriptionSpec {
@@ -1890,6 +1978,13 @@ func (x *Subscription) GetEffects() *Effects {
 	return nil
 }
 
+func (x *Subscription) GetImpliedRules() *ImpliedRules {
+	if x != nil {
+		return x.ImpliedRules
+	}
+	return nil
+}
+
 // Something that a subscription's rules ask for, and that its watermark does not cover.
 type Lack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1905,7 +2000,7 @@ type Lack struct {
 
 func (x *Lack) Reset() {
 	*x = Lack{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2012,7 @@ func (x *Lack) String() string {
 func (*Lack) ProtoMessage() {}
 
 func (x *Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[6]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2025,7 @@ func (x *Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lack.ProtoReflect.Descriptor instead.
 func (*Lack) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lack) GetDatabase() string {
@@ -1981,7 +2076,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2088,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[7]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2101,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Part) GetRanges() []*KeyRange {
@@ -2081,7 +2176,7 @@ type SinkStatus struct {
 
 func (x *SinkStatus) Reset() {
 	*x = SinkStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2188,7 @@ func (x *SinkStatus) String() string {
 func (*SinkStatus) ProtoMessage() {}
 
 func (x *SinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[8]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2201,7 @@ func (x *SinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkStatus.ProtoReflect.Descriptor instead.
 func (*SinkStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SinkStatus) GetState() SinkStatus_State {
@@ -2177,7 +2272,7 @@ type PassedKey struct {
 
 func (x *PassedKey) Reset() {
 	*x = PassedKey{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2284,7 @@ func (x *PassedKey) String() string {
 func (*PassedKey) ProtoMessage() {}
 
 func (x *PassedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[9]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2297,7 @@ func (x *PassedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedKey.ProtoReflect.Descriptor instead.
 func (*PassedKey) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PassedKey) GetKey() []byte {
@@ -2257,7 +2352,7 @@ type ScanStatus struct {
 
 func (x *ScanStatus) Reset() {
 	*x = ScanStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2364,7 @@ func (x *ScanStatus) String() string {
 func (*ScanStatus) ProtoMessage() {}
 
 func (x *ScanStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[10]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2377,7 @@ func (x *ScanStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanStatus.ProtoReflect.Descriptor instead.
 func (*ScanStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanStatus) GetShardsTotal() uint64 {
@@ -2436,7 +2531,7 @@ type Pacing struct {
 
 func (x *Pacing) Reset() {
 	*x = Pacing{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2543,7 @@ func (x *Pacing) String() string {
 func (*Pacing) ProtoMessage() {}
 
 func (x *Pacing) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[11]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2556,7 @@ func (x *Pacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pacing.ProtoReflect.Descriptor instead.
 func (*Pacing) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pacing) GetReason() string {
@@ -2501,7 +2596,7 @@ type ShardCounts struct {
 
 func (x *ShardCounts) Reset() {
 	*x = ShardCounts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2608,7 @@ func (x *ShardCounts) String() string {
 func (*ShardCounts) ProtoMessage() {}
 
 func (x *ShardCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[12]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2621,7 @@ func (x *ShardCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCounts.ProtoReflect.Descriptor instead.
 func (*ShardCounts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardCounts) GetTotal() uint64 {
@@ -2576,7 +2671,7 @@ type Protection struct {
 
 func (x *Protection) Reset() {
 	*x = Protection{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2683,7 @@ func (x *Protection) String() string {
 func (*Protection) ProtoMessage() {}
 
 func (x *Protection) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[13]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2696,7 @@ func (x *Protection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Protection.ProtoReflect.Descriptor instead.
 func (*Protection) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Protection) GetUnprotectedShards() uint64 {
@@ -2635,7 +2730,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2742,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[14]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2755,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetShardId() uint64 {
@@ -2730,7 +2825,7 @@ type VerifySubscriptionRequest struct {
 
 func (x *VerifySubscriptionRequest) Reset() {
 	*x = VerifySubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2837,7 @@ func (x *VerifySubscriptionRequest) String() string {
 func (*VerifySubscriptionRequest) ProtoMessage() {}
 
 func (x *VerifySubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[15]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2850,7 @@ func (x *VerifySubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifySubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*VerifySubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifySubscriptionRequest) GetName() string {
@@ -2803,7 +2898,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2910,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[16]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2923,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{16}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Verification) GetActivity() string {
@@ -2938,7 +3033,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3045,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[17]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3058,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{17}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Difference) GetKind() Difference_Kind {
@@ -3011,7 +3106,7 @@ type ClaimSubscriptionsRequest struct {
 
 func (x *ClaimSubscriptionsRequest) Reset() {
 	*x = ClaimSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3118,7 @@ func (x *ClaimSubscriptionsRequest) String() string {
 func (*ClaimSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[18]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3131,7 @@ func (x *ClaimSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ClaimSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{18}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimSubscriptionsRequest) GetNames() []string {
@@ -3062,7 +3157,7 @@ type CreateSubscriptionRequest struct {
 
 func (x *CreateSubscriptionRequest) Reset() {
 	*x = CreateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3169,7 @@ func (x *CreateSubscriptionRequest) String() string {
 func (*CreateSubscriptionRequest) ProtoMessage() {}
 
 func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[19]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3182,7 @@ func (x *CreateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*CreateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{19}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateSubscriptionRequest) GetSpec() *SubscriptionSpec {
@@ -3128,7 +3223,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3235,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[20]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3248,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{20}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSubscriptionsRequest) GetAwaitPullers() bool {
@@ -3173,7 +3268,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3280,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[21]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3293,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{21}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -3223,7 +3318,7 @@ type DescribeSubscriptionRequest struct {
 
 func (x *DescribeSubscriptionRequest) Reset() {
 	*x = DescribeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3330,7 @@ func (x *DescribeSubscriptionRequest) String() string {
 func (*DescribeSubscriptionRequest) ProtoMessage() {}
 
 func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[22]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3343,7 @@ func (x *DescribeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{22}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DescribeSubscriptionRequest) GetName() string {
@@ -3308,7 +3403,7 @@ type UpdateSubscriptionRequest struct {
 
 func (x *UpdateSubscriptionRequest) Reset() {
 	*x = UpdateSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3415,7 @@ func (x *UpdateSubscriptionRequest) String() string {
 func (*UpdateSubscriptionRequest) ProtoMessage() {}
 
 func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[23]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3428,7 @@ func (x *UpdateSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{23}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateSubscriptionRequest) GetName() string {
@@ -3465,7 +3560,7 @@ type ChangeSubscriptionRequest struct {
 
 func (x *ChangeSubscriptionRequest) Reset() {
 	*x = ChangeSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3572,7 @@ func (x *ChangeSubscriptionRequest) String() string {
 func (*ChangeSubscriptionRequest) ProtoMessage() {}
 
 func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[24]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3585,7 @@ func (x *ChangeSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{24}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeSubscriptionRequest) GetName() string {
@@ -3639,7 +3734,7 @@ type Effects struct {
 
 func (x *Effects) Reset() {
 	*x = Effects{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3746,7 @@ func (x *Effects) String() string {
 func (*Effects) ProtoMessage() {}
 
 func (x *Effects) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[25]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3759,7 @@ func (x *Effects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effects.ProtoReflect.Descriptor instead.
 func (*Effects) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Effects) GetLoaded() *Effects_Scope {
@@ -3697,7 +3792,7 @@ type Rules struct {
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3709,7 +3804,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[26]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3722,7 +3817,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rules) GetRules() []string {
@@ -3754,7 +3849,7 @@ type SeekSubscriptionRequest struct {
 
 func (x *SeekSubscriptionRequest) Reset() {
 	*x = SeekSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3861,7 @@ func (x *SeekSubscriptionRequest) String() string {
 func (*SeekSubscriptionRequest) ProtoMessage() {}
 
 func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[27]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3874,7 @@ func (x *SeekSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SeekSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{27}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SeekSubscriptionRequest) GetName() string {
@@ -3842,7 +3937,7 @@ type DeleteSubscriptionRequest struct {
 
 func (x *DeleteSubscriptionRequest) Reset() {
 	*x = DeleteSubscriptionRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3949,7 @@ func (x *DeleteSubscriptionRequest) String() string {
 func (*DeleteSubscriptionRequest) ProtoMessage() {}
 
 func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[28]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3962,7 @@ func (x *DeleteSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{28}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteSubscriptionRequest) GetName() string {
@@ -3892,7 +3987,7 @@ type DeleteSubscriptionResponse struct {
 
 func (x *DeleteSubscriptionResponse) Reset() {
 	*x = DeleteSubscriptionResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3999,7 @@ func (x *DeleteSubscriptionResponse) String() string {
 func (*DeleteSubscriptionResponse) ProtoMessage() {}
 
 func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[29]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4012,7 @@ func (x *DeleteSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{29}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
 }
 
 type ExportSubscriptionsRequest struct {
@@ -3931,7 +4026,7 @@ type ExportSubscriptionsRequest struct {
 
 func (x *ExportSubscriptionsRequest) Reset() {
 	*x = ExportSubscriptionsRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4038,7 @@ func (x *ExportSubscriptionsRequest) String() string {
 func (*ExportSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[30]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4051,7 @@ func (x *ExportSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ExportSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{30}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportSubscriptionsRequest) GetAfter() string {
@@ -3991,7 +4086,7 @@ type Export struct {
 
 func (x *Export) Reset() {
 	*x = Export{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4098,7 @@ func (x *Export) String() string {
 func (*Export) ProtoMessage() {}
 
 func (x *Export) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[31]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4111,7 @@ func (x *Export) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Export.ProtoReflect.Descriptor instead.
 func (*Export) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{31}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Export) GetFormatVersion() uint32 {
@@ -4181,7 +4276,7 @@ type ExportedSubscription struct {
 
 func (x *ExportedSubscription) Reset() {
 	*x = ExportedSubscription{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4288,7 @@ func (x *ExportedSubscription) String() string {
 func (*ExportedSubscription) ProtoMessage() {}
 
 func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[32]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4301,7 @@ func (x *ExportedSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedSubscription.ProtoReflect.Descriptor instead.
 func (*ExportedSubscription) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{32}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportedSubscription) GetSpec() *SubscriptionSpec {
@@ -4546,7 +4641,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4558,7 +4653,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[33]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4571,7 +4666,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{33}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -4614,7 +4709,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4721,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4734,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -4703,7 +4798,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4810,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4823,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -4808,7 +4903,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4915,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4928,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -4971,7 +5066,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5078,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5091,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -5047,7 +5142,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5059,7 +5154,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5072,7 +5167,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -5162,7 +5257,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5269,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5282,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -5298,7 +5393,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5405,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5418,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -5568,7 +5663,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5580,7 +5675,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5593,7 +5688,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -5675,7 +5770,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5687,7 +5782,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5700,7 +5795,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -5727,7 +5822,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +5834,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5752,7 +5847,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Change) GetKey() []byte {
@@ -5806,7 +5901,7 @@ type Transactions struct {
 
 func (x *Transactions) Reset() {
 	*x = Transactions{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5818,7 +5913,7 @@ func (x *Transactions) String() string {
 func (*Transactions) ProtoMessage() {}
 
 func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5831,7 +5926,7 @@ func (x *Transactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
 func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Transactions) GetTransactions() []*Transaction {
@@ -5856,7 +5951,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5868,7 +5963,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5881,7 +5976,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Transaction) GetChanges() []*Change {
@@ -5935,7 +6030,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6042,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6055,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -5993,7 +6088,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6005,7 +6100,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6018,7 +6113,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -6039,7 +6134,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6051,7 +6146,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6064,7 +6159,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -6091,7 +6186,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6103,7 +6198,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6116,7 +6211,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -6135,7 +6230,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6242,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6255,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -6192,7 +6287,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6204,7 +6299,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6217,7 +6312,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -6294,7 +6389,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6306,7 +6401,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6319,7 +6414,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -6438,7 +6533,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6450,7 +6545,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6463,7 +6558,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -6495,7 +6590,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6507,7 +6602,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6520,7 +6615,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -6569,7 +6664,7 @@ type TableChange struct {
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6581,7 +6676,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6594,7 +6689,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -6684,7 +6779,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6696,7 +6791,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6709,7 +6804,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Table) GetId() int64 {
@@ -6827,7 +6922,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6839,7 +6934,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6852,7 +6947,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Column) GetId() int64 {
@@ -7016,7 +7111,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7028,7 +7123,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7041,7 +7136,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Index) GetName() string {
@@ -7092,7 +7187,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7104,7 +7199,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7117,7 +7212,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -7158,7 +7253,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7170,7 +7265,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7183,7 +7278,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AckRequest) GetName() string {
@@ -7208,7 +7303,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7220,7 +7315,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7233,7 +7328,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
 }
 
 type GetClusterStatusRequest struct {
@@ -7247,7 +7342,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7259,7 +7354,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7272,7 +7367,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -7292,7 +7387,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7304,7 +7399,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7317,7 +7412,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -7354,7 +7449,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7366,7 +7461,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7379,7 +7474,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -7493,7 +7588,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7505,7 +7600,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7518,7 +7613,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -7578,7 +7673,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7590,7 +7685,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7603,7 +7698,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -7756,7 +7851,7 @@ type ZoneTraffic struct {
 
 func (x *ZoneTraffic) Reset() {
 	*x = ZoneTraffic{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7768,7 +7863,7 @@ func (x *ZoneTraffic) String() string {
 func (*ZoneTraffic) ProtoMessage() {}
 
 func (x *ZoneTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7781,7 +7876,7 @@ func (x *ZoneTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneTraffic.ProtoReflect.Descriptor instead.
 func (*ZoneTraffic) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ZoneTraffic) GetStore() float64 {
@@ -7833,7 +7928,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7845,7 +7940,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7858,7 +7953,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -7893,7 +7988,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7905,7 +8000,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7918,7 +8013,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -7950,7 +8045,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7962,7 +8057,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7975,7 +8070,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -8032,7 +8127,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8044,7 +8139,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8057,7 +8152,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{71}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -8100,7 +8195,7 @@ type Effects_Scope struct {
 
 func (x *Effects_Scope) Reset() {
 	*x = Effects_Scope{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8112,7 +8207,7 @@ func (x *Effects_Scope) String() string {
 func (*Effects_Scope) ProtoMessage() {}
 
 func (x *Effects_Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8125,7 +8220,7 @@ func (x *Effects_Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effects_Scope.ProtoReflect.Descriptor instead.
 func (*Effects_Scope) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{25, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Effects_Scope) GetRanges() []*KeyRange {
@@ -8161,7 +8256,7 @@ type FormerDivision_Acknowledged struct {
 
 func (x *FormerDivision_Acknowledged) Reset() {
 	*x = FormerDivision_Acknowledged{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8173,7 +8268,7 @@ func (x *FormerDivision_Acknowledged) String() string {
 func (*FormerDivision_Acknowledged) ProtoMessage() {}
 
 func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8186,7 +8281,7 @@ func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision_Acknowledged.ProtoReflect.Descriptor instead.
 func (*FormerDivision_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *FormerDivision_Acknowledged) GetTs() uint64 {
@@ -8223,7 +8318,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8235,7 +8330,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8248,7 +8343,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -8284,7 +8379,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8296,7 +8391,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8309,7 +8404,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -8357,7 +8452,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8369,7 +8464,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8382,7 +8477,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -8505,7 +8600,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aRenames\x12\x17\n" +
 	"\x13RENAMES_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fRENAMES_STOP\x10\x01\x12\x10\n" +
-	"\fRENAMES_DROP\x10\x02\"\xdd\x01\n" +
+	"\fRENAMES_DROP\x10\x02\"\xb2\x02\n" +
 	"\n" +
 	"ListChange\x12\x1d\n" +
 	"\n" +
@@ -8514,8 +8609,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\x0fnew_tables_wait\x18\x03 \x01(\bR\rnewTablesWait\x12!\n" +
 	"\fhistory_lost\x18\x04 \x01(\bR\vhistoryLost\x12#\n" +
 	"\rnewly_waiting\x18\x05 \x03(\tR\fnewlyWaiting\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\tR\x06digest\"\xf1\n" +
-	"\n" +
+	"\x06digest\x18\x06 \x01(\tR\x06digest\x12\x19\n" +
+	"\bleft_out\x18\a \x03(\tR\aleftOut\x12$\n" +
+	"\x0eleft_out_count\x18\b \x01(\x04R\fleftOutCount\x12\x12\n" +
+	"\x04kept\x18\t \x01(\tR\x04kept\"V\n" +
+	"\fImpliedRules\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns\x12\x14\n" +
+	"\x05where\x18\x03 \x03(\tR\x05where\"\xb2\v\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -8558,7 +8659,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"tableNames\x129\n" +
 	"\vlist_change\x18\x96\x01 \x01(\v2\x17.fairfeed.v1.ListChangeR\n" +
 	"listChange\x12/\n" +
-	"\aeffects\x18\x97\x01 \x01(\v2\x14.fairfeed.v1.EffectsR\aeffects\"h\n" +
+	"\aeffects\x18\x97\x01 \x01(\v2\x14.fairfeed.v1.EffectsR\aeffects\x12?\n" +
+	"\rimplied_rules\x18\x98\x01 \x01(\v2\x19.fairfeed.v1.ImpliedRulesR\fimpliedRules\"h\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -9323,7 +9425,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
 	(SubscriptionSpec_Start)(0),         // 1: fairfeed.v1.SubscriptionSpec.Start
@@ -9348,79 +9450,80 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*PartKeys)(nil),                    // 20: fairfeed.v1.PartKeys
 	(*SubscriptionSpec)(nil),            // 21: fairfeed.v1.SubscriptionSpec
 	(*ListChange)(nil),                  // 22: fairfeed.v1.ListChange
-	(*Subscription)(nil),                // 23: fairfeed.v1.Subscription
-	(*Lack)(nil),                        // 24: fairfeed.v1.Lack
-	(*Part)(nil),                        // 25: fairfeed.v1.Part
-	(*SinkStatus)(nil),                  // 26: fairfeed.v1.SinkStatus
-	(*PassedKey)(nil),                   // 27: fairfeed.v1.PassedKey
-	(*ScanStatus)(nil),                  // 28: fairfeed.v1.ScanStatus
-	(*Pacing)(nil),                      // 29: fairfeed.v1.Pacing
-	(*ShardCounts)(nil),                 // 30: fairfeed.v1.ShardCounts
-	(*Protection)(nil),                  // 31: fairfeed.v1.Protection
-	(*ShardStatus)(nil),                 // 32: fairfeed.v1.ShardStatus
-	(*VerifySubscriptionRequest)(nil),   // 33: fairfeed.v1.VerifySubscriptionRequest
-	(*Verification)(nil),                // 34: fairfeed.v1.Verification
-	(*Difference)(nil),                  // 35: fairfeed.v1.Difference
-	(*ClaimSubscriptionsRequest)(nil),   // 36: fairfeed.v1.ClaimSubscriptionsRequest
-	(*CreateSubscriptionRequest)(nil),   // 37: fairfeed.v1.CreateSubscriptionRequest
-	(*ListSubscriptionsRequest)(nil),    // 38: fairfeed.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),   // 39: fairfeed.v1.ListSubscriptionsResponse
-	(*DescribeSubscriptionRequest)(nil), // 40: fairfeed.v1.DescribeSubscriptionRequest
-	(*UpdateSubscriptionRequest)(nil),   // 41: fairfeed.v1.UpdateSubscriptionRequest
-	(*ChangeSubscriptionRequest)(nil),   // 42: fairfeed.v1.ChangeSubscriptionRequest
-	(*Effects)(nil),                     // 43: fairfeed.v1.Effects
-	(*Rules)(nil),                       // 44: fairfeed.v1.Rules
-	(*SeekSubscriptionRequest)(nil),     // 45: fairfeed.v1.SeekSubscriptionRequest
-	(*DeleteSubscriptionRequest)(nil),   // 46: fairfeed.v1.DeleteSubscriptionRequest
-	(*DeleteSubscriptionResponse)(nil),  // 47: fairfeed.v1.DeleteSubscriptionResponse
-	(*ExportSubscriptionsRequest)(nil),  // 48: fairfeed.v1.ExportSubscriptionsRequest
-	(*Export)(nil),                      // 49: fairfeed.v1.Export
-	(*ExportedSubscription)(nil),        // 50: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 51: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 52: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 53: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 54: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 55: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 56: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 57: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 58: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 59: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 60: fairfeed.v1.Changes
-	(*Change)(nil),                      // 61: fairfeed.v1.Change
-	(*Transactions)(nil),                // 62: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 63: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 64: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 65: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 66: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 67: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 68: fairfeed.v1.Rows
-	(*Row)(nil),                         // 69: fairfeed.v1.Row
-	(*Value)(nil),                       // 70: fairfeed.v1.Value
-	(*Tables)(nil),                      // 71: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 72: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 73: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 74: fairfeed.v1.Table
-	(*Column)(nil),                      // 75: fairfeed.v1.Column
-	(*Index)(nil),                       // 76: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 77: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 78: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 79: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 80: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 81: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 82: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 83: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 84: fairfeed.v1.PullerStatus
-	(*ZoneTraffic)(nil),                 // 85: fairfeed.v1.ZoneTraffic
-	(*Headroom)(nil),                    // 86: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 87: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 88: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 89: fairfeed.v1.QueueStatus
-	(*Effects_Scope)(nil),               // 90: fairfeed.v1.Effects.Scope
-	(*FormerDivision_Acknowledged)(nil), // 91: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 92: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 93: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 94: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 95: google.protobuf.Timestamp
+	(*ImpliedRules)(nil),                // 23: fairfeed.v1.ImpliedRules
+	(*Subscription)(nil),                // 24: fairfeed.v1.Subscription
+	(*Lack)(nil),                        // 25: fairfeed.v1.Lack
+	(*Part)(nil),                        // 26: fairfeed.v1.Part
+	(*SinkStatus)(nil),                  // 27: fairfeed.v1.SinkStatus
+	(*PassedKey)(nil),                   // 28: fairfeed.v1.PassedKey
+	(*ScanStatus)(nil),                  // 29: fairfeed.v1.ScanStatus
+	(*Pacing)(nil),                      // 30: fairfeed.v1.Pacing
+	(*ShardCounts)(nil),                 // 31: fairfeed.v1.ShardCounts
+	(*Protection)(nil),                  // 32: fairfeed.v1.Protection
+	(*ShardStatus)(nil),                 // 33: fairfeed.v1.ShardStatus
+	(*VerifySubscriptionRequest)(nil),   // 34: fairfeed.v1.VerifySubscriptionRequest
+	(*Verification)(nil),                // 35: fairfeed.v1.Verification
+	(*Difference)(nil),                  // 36: fairfeed.v1.Difference
+	(*ClaimSubscriptionsRequest)(nil),   // 37: fairfeed.v1.ClaimSubscriptionsRequest
+	(*CreateSubscriptionRequest)(nil),   // 38: fairfeed.v1.CreateSubscriptionRequest
+	(*ListSubscriptionsRequest)(nil),    // 39: fairfeed.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),   // 40: fairfeed.v1.ListSubscriptionsResponse
+	(*DescribeSubscriptionRequest)(nil), // 41: fairfeed.v1.DescribeSubscriptionRequest
+	(*UpdateSubscriptionRequest)(nil),   // 42: fairfeed.v1.UpdateSubscriptionRequest
+	(*ChangeSubscriptionRequest)(nil),   // 43: fairfeed.v1.ChangeSubscriptionRequest
+	(*Effects)(nil),                     // 44: fairfeed.v1.Effects
+	(*Rules)(nil),                       // 45: fairfeed.v1.Rules
+	(*SeekSubscriptionRequest)(nil),     // 46: fairfeed.v1.SeekSubscriptionRequest
+	(*DeleteSubscriptionRequest)(nil),   // 47: fairfeed.v1.DeleteSubscriptionRequest
+	(*DeleteSubscriptionResponse)(nil),  // 48: fairfeed.v1.DeleteSubscriptionResponse
+	(*ExportSubscriptionsRequest)(nil),  // 49: fairfeed.v1.ExportSubscriptionsRequest
+	(*Export)(nil),                      // 50: fairfeed.v1.Export
+	(*ExportedSubscription)(nil),        // 51: fairfeed.v1.ExportedSubscription
+	(*SinkReceipts)(nil),                // 52: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 53: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 54: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 55: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 56: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 57: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 58: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 59: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 60: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 61: fairfeed.v1.Changes
+	(*Change)(nil),                      // 62: fairfeed.v1.Change
+	(*Transactions)(nil),                // 63: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 64: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 65: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 66: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 67: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 68: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 69: fairfeed.v1.Rows
+	(*Row)(nil),                         // 70: fairfeed.v1.Row
+	(*Value)(nil),                       // 71: fairfeed.v1.Value
+	(*Tables)(nil),                      // 72: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 73: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 74: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 75: fairfeed.v1.Table
+	(*Column)(nil),                      // 76: fairfeed.v1.Column
+	(*Index)(nil),                       // 77: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 78: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 79: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 80: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 81: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 82: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 83: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 84: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 85: fairfeed.v1.PullerStatus
+	(*ZoneTraffic)(nil),                 // 86: fairfeed.v1.ZoneTraffic
+	(*Headroom)(nil),                    // 87: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 88: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 89: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 90: fairfeed.v1.QueueStatus
+	(*Effects_Scope)(nil),               // 91: fairfeed.v1.Effects.Scope
+	(*FormerDivision_Acknowledged)(nil), // 92: fairfeed.v1.FormerDivision.Acknowledged
+	(*Index_Part)(nil),                  // 93: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 94: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 95: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 96: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	18,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -9433,163 +9536,164 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	4,   // 7: fairfeed.v1.SubscriptionSpec.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 8: fairfeed.v1.SubscriptionSpec.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
 	21,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	95,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	96,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	6,   // 11: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
-	25,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
-	28,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
-	30,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
-	32,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	95,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
-	27,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	24,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
-	31,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
+	26,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
+	29,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
+	31,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
+	33,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
+	96,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	28,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	25,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
+	32,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
 	22,  // 20: fairfeed.v1.Subscription.list_change:type_name -> fairfeed.v1.ListChange
-	43,  // 21: fairfeed.v1.Subscription.effects:type_name -> fairfeed.v1.Effects
-	18,  // 22: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
-	18,  // 23: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
-	26,  // 24: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
-	7,   // 25: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	95,  // 26: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
-	29,  // 27: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
-	8,   // 28: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
-	18,  // 29: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
-	18,  // 30: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
-	35,  // 31: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
-	35,  // 32: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
-	18,  // 33: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
-	24,  // 34: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
-	9,   // 35: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
-	21,  // 36: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	23,  // 37: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
-	3,   // 38: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
-	2,   // 39: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	19,  // 40: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
-	19,  // 41: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
-	19,  // 42: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
-	44,  // 43: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
-	44,  // 44: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
-	44,  // 45: fairfeed.v1.ChangeSubscriptionRequest.new_tables:type_name -> fairfeed.v1.Rules
-	4,   // 46: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
-	5,   // 47: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
-	44,  // 48: fairfeed.v1.ChangeSubscriptionRequest.tables:type_name -> fairfeed.v1.Rules
-	90,  // 49: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
-	90,  // 50: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
-	90,  // 51: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
-	50,  // 52: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
-	21,  // 53: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	95,  // 54: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	56,  // 55: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	54,  // 56: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	53,  // 57: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
-	27,  // 58: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
-	18,  // 59: fairfeed.v1.ExportedSubscription.left_out:type_name -> fairfeed.v1.KeyRange
-	53,  // 60: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	18,  // 61: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	18,  // 62: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	2,   // 63: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	18,  // 64: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
-	0,   // 65: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	51,  // 66: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	52,  // 67: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	10,  // 68: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	18,  // 69: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	18,  // 70: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	18,  // 71: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	18,  // 72: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	18,  // 73: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	55,  // 74: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	19,  // 75: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	91,  // 76: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	18,  // 77: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	18,  // 78: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	59,  // 79: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	60,  // 80: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	64,  // 81: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	65,  // 82: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	66,  // 83: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	67,  // 84: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	20,  // 85: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	20,  // 86: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	20,  // 87: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	68,  // 88: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	71,  // 89: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	72,  // 90: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	62,  // 91: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	20,  // 92: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	61,  // 93: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	11,  // 94: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	63,  // 95: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	61,  // 96: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	69,  // 97: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	18,  // 98: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	69,  // 99: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	12,  // 100: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	70,  // 101: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	70,  // 102: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	74,  // 103: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	73,  // 104: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	74,  // 105: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	74,  // 106: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	13,  // 107: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
-	75,  // 108: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	75,  // 109: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	76,  // 110: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	14,  // 111: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	77,  // 112: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	15,  // 113: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	70,  // 114: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	92,  // 115: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	16,  // 116: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	93,  // 117: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	84,  // 118: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	87,  // 119: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	88,  // 120: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	89,  // 121: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	83,  // 122: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	17,  // 123: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	30,  // 124: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	86,  // 125: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	31,  // 126: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	30,  // 127: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	85,  // 128: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
-	94,  // 129: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	18,  // 130: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	18,  // 131: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
-	37,  // 132: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	38,  // 133: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	40,  // 134: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	41,  // 135: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	42,  // 136: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	45,  // 137: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	33,  // 138: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	46,  // 139: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	48,  // 140: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	49,  // 141: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	36,  // 142: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	57,  // 143: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	78,  // 144: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	80,  // 145: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	81,  // 146: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	23,  // 147: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	39,  // 148: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	23,  // 149: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	23,  // 150: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	23,  // 151: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	23,  // 152: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	34,  // 153: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	47,  // 154: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	49,  // 155: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	39,  // 156: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	39,  // 157: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	58,  // 158: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	79,  // 159: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	82,  // 160: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	82,  // 161: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	147, // [147:162] is the sub-list for method output_type
-	132, // [132:147] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	44,  // 21: fairfeed.v1.Subscription.effects:type_name -> fairfeed.v1.Effects
+	23,  // 22: fairfeed.v1.Subscription.implied_rules:type_name -> fairfeed.v1.ImpliedRules
+	18,  // 23: fairfeed.v1.Part.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 24: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
+	27,  // 25: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
+	7,   // 26: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
+	96,  // 27: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	30,  // 28: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
+	8,   // 29: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
+	18,  // 30: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
+	18,  // 31: fairfeed.v1.ShardStatus.range:type_name -> fairfeed.v1.KeyRange
+	36,  // 32: fairfeed.v1.Verification.differences:type_name -> fairfeed.v1.Difference
+	36,  // 33: fairfeed.v1.Verification.repaired:type_name -> fairfeed.v1.Difference
+	18,  // 34: fairfeed.v1.Verification.rescan:type_name -> fairfeed.v1.KeyRange
+	25,  // 35: fairfeed.v1.Verification.lacks:type_name -> fairfeed.v1.Lack
+	9,   // 36: fairfeed.v1.Difference.kind:type_name -> fairfeed.v1.Difference.Kind
+	21,  // 37: fairfeed.v1.CreateSubscriptionRequest.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	24,  // 38: fairfeed.v1.ListSubscriptionsResponse.subscriptions:type_name -> fairfeed.v1.Subscription
+	3,   // 39: fairfeed.v1.UpdateSubscriptionRequest.copy:type_name -> fairfeed.v1.SubscriptionSpec.Copy
+	2,   // 40: fairfeed.v1.UpdateSubscriptionRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	19,  // 41: fairfeed.v1.ChangeSubscriptionRequest.add:type_name -> fairfeed.v1.Keys
+	19,  // 42: fairfeed.v1.ChangeSubscriptionRequest.remove:type_name -> fairfeed.v1.Keys
+	19,  // 43: fairfeed.v1.ChangeSubscriptionRequest.rescan:type_name -> fairfeed.v1.Keys
+	45,  // 44: fairfeed.v1.ChangeSubscriptionRequest.columns:type_name -> fairfeed.v1.Rules
+	45,  // 45: fairfeed.v1.ChangeSubscriptionRequest.where:type_name -> fairfeed.v1.Rules
+	45,  // 46: fairfeed.v1.ChangeSubscriptionRequest.new_tables:type_name -> fairfeed.v1.Rules
+	4,   // 47: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
+	5,   // 48: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
+	45,  // 49: fairfeed.v1.ChangeSubscriptionRequest.tables:type_name -> fairfeed.v1.Rules
+	91,  // 50: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
+	91,  // 51: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
+	91,  // 52: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
+	51,  // 53: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
+	21,  // 54: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
+	96,  // 55: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	57,  // 56: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	55,  // 57: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	54,  // 58: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	28,  // 59: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
+	18,  // 60: fairfeed.v1.ExportedSubscription.left_out:type_name -> fairfeed.v1.KeyRange
+	54,  // 61: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	18,  // 62: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	18,  // 63: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	2,   // 64: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	18,  // 65: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	0,   // 66: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	52,  // 67: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	53,  // 68: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	10,  // 69: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	18,  // 70: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	18,  // 71: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	18,  // 72: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	18,  // 73: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	18,  // 74: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	56,  // 75: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	19,  // 76: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	92,  // 77: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	18,  // 78: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 79: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	60,  // 80: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	61,  // 81: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	65,  // 82: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	66,  // 83: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	67,  // 84: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	68,  // 85: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	20,  // 86: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	20,  // 87: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	20,  // 88: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	69,  // 89: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	72,  // 90: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	73,  // 91: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	63,  // 92: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	20,  // 93: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	62,  // 94: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	11,  // 95: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	64,  // 96: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	62,  // 97: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	70,  // 98: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	18,  // 99: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	70,  // 100: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	12,  // 101: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	71,  // 102: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	71,  // 103: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	75,  // 104: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	74,  // 105: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	75,  // 106: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	75,  // 107: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	13,  // 108: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
+	76,  // 109: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	76,  // 110: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	77,  // 111: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	14,  // 112: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	78,  // 113: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	15,  // 114: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	71,  // 115: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	93,  // 116: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	16,  // 117: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	94,  // 118: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	85,  // 119: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	88,  // 120: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	89,  // 121: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	90,  // 122: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	84,  // 123: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	17,  // 124: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	31,  // 125: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	87,  // 126: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	32,  // 127: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	31,  // 128: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	86,  // 129: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
+	95,  // 130: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	18,  // 131: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	18,  // 132: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
+	38,  // 133: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	39,  // 134: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	41,  // 135: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	42,  // 136: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	43,  // 137: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	46,  // 138: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	34,  // 139: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	47,  // 140: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	49,  // 141: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	50,  // 142: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	37,  // 143: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	58,  // 144: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	79,  // 145: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	81,  // 146: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	82,  // 147: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	24,  // 148: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	40,  // 149: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	24,  // 150: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 151: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 152: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 153: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	35,  // 154: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	48,  // 155: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	50,  // 156: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	40,  // 157: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	40,  // 158: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	59,  // 159: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	80,  // 160: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	83,  // 161: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	83,  // 162: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	148, // [148:163] is the sub-list for method output_type
+	133, // [133:148] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -9597,16 +9701,16 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	if File_fairfeed_v1_fairfeed_proto != nil {
 		return
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[5].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[23].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[6].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[24].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[27].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[25].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[28].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[30].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[29].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[32].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[39].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[40].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[33].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[40].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[41].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -9621,7 +9725,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_SchemaChange)(nil),
 		(*SubscribeResponse_Transactions)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[52].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[53].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -9629,15 +9733,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[57].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[63].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[58].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

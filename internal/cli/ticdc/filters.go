@@ -71,7 +71,6 @@ func (t *translation) patternsOf(where string, matcher []string) (patterns []str
 	return patterns
 }
 
-// translateTables makes each exclusion one that only subtracts. TiCDC's keep no new table waiting.
 func (t *translation) translateTables() {
 	if len(t.Filter.Rules) == 0 {
 		t.Filter.Rules = filter.EveryTable
@@ -79,13 +78,19 @@ func (t *translation) translateTables() {
 	}
 	t.checkRules("filter.rules", t.Filter.Rules)
 	for _, rule := range t.Filter.Rules {
-		if names, excludes := strings.CutPrefix(strings.TrimSpace(rule), "!"); excludes {
-			rule = filter.Subtraction(names)
-		}
 		t.spec.Tables = append(t.spec.Tables, strings.TrimSpace(rule))
 	}
 	if t.settings["force-replicate"] != "true" {
 		t.note("TiCDC leaves out tables that have no primary or NOT NULL unique key, and fairfeed sends them. Exclude any that it should not.")
+	}
+}
+
+// noteWaiting leaves a choice to the operator, since only they know whether the rules guard secrets.
+func (t *translation) noteWaiting() {
+	spec := view.Spec{Tables: t.spec.Tables, Columns: t.spec.Columns, Where: t.spec.Where}
+	if rules, err := view.Propose(spec); err == nil && rules.NewTablesWait() {
+		t.note("Choose: these rules withhold data, so each new table, which may be a copy, waits until a command names it. " +
+			"To have new tables come as in TiCDC, add new_tables: ['*.*']. Write - for the ! of a rule that guards no secret.")
 	}
 }
 
@@ -140,7 +145,7 @@ func (t *translation) translateEvents(where string, given []string) {
 	}
 }
 
-// narrow returns a rule for each pattern. As in TiCDC, new tables then come without being asked for.
+// narrow returns a rule for each pattern.
 func (t *translation) narrow(where string, patterns []string, body string, ofColumns bool) (rules []string) {
 	for _, pattern := range patterns {
 		rules = append(rules, pattern+": "+body)
@@ -152,7 +157,6 @@ func (t *translation) narrow(where string, patterns []string, body string, ofCol
 	if _, err := view.Parse(spec); err != nil {
 		t.refuse("%s: %v", where, err)
 	}
-	t.spec.NewTables = filter.EveryTable
 	return rules
 }
 

@@ -63,6 +63,7 @@ func Translate(changefeed Changefeed) (_ *fairfeedv1.SubscriptionSpec, notes []s
 	t.translateEventFilters()
 	t.translateRoutes()
 	uri := t.translateSink()
+	t.noteWaiting()
 	t.spec.Sink = t.rules.AddTo(uri)
 	if t.problems != nil {
 		return nil, nil, errors.New("these cannot be translated, so remove or change them:\n  " + strings.Join(t.problems, "\n  "))

@@ -12,7 +12,8 @@ const canal = "kafka://k/t?protocol=canal-json"
 
 func TestChangefeedsAreTranslated(t *testing.T) {
 	for _, test := range []struct{ uri, config, want string }{
-		{"mysql://db/", "[filter]\nrules = ['a.*', ' !a.b', '!a.c*']", "[a.* -a.b !a.c*] [] [] [] mysql://root@db/?sslmode=prefer&adopt=true"},
+		{"mysql://db/", "[filter]\nrules = ['a.*', ' !a.b', '!a.c*']", "[a.* !a.b !a.c*] [] [] [] mysql://root@db/?sslmode=prefer&adopt=true"},
+		{"mysql://db/", "[filter]\nrules = ['a.*', '!a.c*']", "Choose: these rules withhold data"},
 		{"mysql://u:hunter2@db:3/x?ssl-ca=/ca&time-zone=", "", "[*.*] [] [] [] mysql://u@db:3/?password=secret:n-password&ca=secret:n-ca&adopt=true"},
 		{"mysql://db/", "[[sink.dispatchers]]\nmatcher = ['a.*', 'b.t']\ntarget-table = 'x_{table}'", "route=a.*={schema}.x_{table}&route=b.t={schema}.x_{table}"},
 		{"mysql://db/", "[[filter.event-filters]]\nmatcher = ['*.*']\nignore-event = ['drop table', 'DROP DATABASE', 'drop table partition']", "skip=drop"},
@@ -21,13 +22,13 @@ func TestChangefeedsAreTranslated(t *testing.T) {
 			ignore-insert-value-expr = "n LIKE 'x%'"
 			ignore-update-old-value-expr = "n LIKE 'x%'"
 			ignore-update-new-value-expr = "n LIKE 'x%'"
-			ignore-delete-value-expr = "n LIKE 'x%'"`, "[] [a.t: (n LIKE 'x%') IS NOT TRUE] [*.*]"},
+			ignore-delete-value-expr = "n LIKE 'x%'"`, "[] [a.t: (n LIKE 'x%') IS NOT TRUE] []"},
 		{"kafka://a:1,b:2/t?kafka-version=2.4.0&required-acks=1", "case-sensitive = false\n[sink]\nprotocol = 'canal-json'\n[consistent]\nlevel = 'none'\nmax-log-size = 64",
 			"kafka://a:1,b:2/t?protocol=canal-json&ddl=true&time-zone=Asia/Shanghai&readers=events&partition=table"},
 		{canal + "&partition-num=2", "[sink.kafka-config]\npartition-num = 9\nmax-message-bytes = 1_048_576", "partition-num=2&max-message-bytes=1048576"},
 		{canal, "[sink]\ndispatchers = [{matcher = ['a.*', '!a.b'], dispatcher = 'index-value', index = 'u'}, {matcher = ['*.*'], topic = '{table}'}, {matcher = ['c.*']}]",
 			"kafka://k/{table}?protocol=canal-json&ddl=true&time-zone=Asia/Shanghai&readers=events&matcher.1=a.*&matcher.1=!a.b&topic.1=t&partition.1=index-value&index.1=u&partition=table"},
-		{canal, "[sink]\ncolumn-selectors = [{matcher = ['a.b', 'c.*'], columns = ['x*', '!xy']}, {matcher = ['a.c'], columns = ['id']}]", "[a.b: x*, !xy c.*: x*, !xy a.c: id] [] [*.*]"},
+		{canal, "[sink]\ncolumn-selectors = [{matcher = ['a.b', 'c.*'], columns = ['x*', '!xy']}, {matcher = ['a.c'], columns = ['id']}]", "[a.b: x*, !xy c.*: x*, !xy a.c: id] [] []"},
 		{canal, `[sink.kafka-config]
 			sasl-mechanism = "OAUTHBEARER"
 			sasl-oauth-client-id = "feed"

@@ -10,6 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Compare implements catalog.Definitions. It looks beyond ts because a copy may be ahead of its position, by what the former rules sent it.
@@ -27,7 +28,11 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	if err != nil {
 		return catalog.Difference{}, err
 	}
-	commits := append([]schema.Commit{e.history.List(ts, e.both())}, e.commits(ts, now)...)
+	commits := e.commits(ts, now)
+	for _, rules := range []*view.Rules{c.former.view, c.present.view} {
+		commits = withTurns(commits, &e.history, e.both().Wanted, rules, ts, now)
+	}
+	commits = append([]schema.Commit{e.history.List(ts, e.both())}, commits...)
 	c.isUnsure = !c.former.view.Answers(ts)
 	for _, commit := range commits {
 		c.present.view, c.former.view = c.present.view.At(commit.TS), c.former.view.At(commit.TS)
@@ -36,6 +41,13 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 				c.added.dropLeaving(change) // The rows are asked for as of the edit, and would otherwise come before the DDL too.
 			}
 			c.add(change)
+			// Behind a stop, the former rules say by name what no stream has sent.
+			if change.Before == change.After && commit.TS > c.former.view.SettledTS() {
+				former := c.former
+				c.former.view, c.former.wanted = c.present.view.At(commit.TS-1), c.present.wanted
+				c.add(change)
+				c.former = former
+			}
 		}
 	}
 	var listed []*schema.Definition
@@ -113,7 +125,7 @@ func (c *comparison) add(change schema.Change) {
 
 // keepsRows reports whether both rules had a table before a change, and the former leave its rows in place at that.
 func (c *comparison) keepsRows(change schema.Change) bool {
-	if !c.present.wanted.Has(change.Before) || !c.former.wanted.Has(change.Before) {
+	if change.Before == change.After || !c.present.wanted.Has(change.Before) || !c.former.wanted.Has(change.Before) {
 		return false
 	}
 	effect := &fairfeedv1.TableChange{Before: change.Before.Table, After: change.After.Table}

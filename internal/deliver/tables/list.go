@@ -9,17 +9,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
-const (
-	// noteStopTimeout is how long a consumer's error waits for etcd.
-	noteStopTimeout   = 2 * time.Second
-	migrationInterval = 5 * time.Second
-)
+// noteStopTimeout is how long a consumer's error waits for etcd.
+const noteStopTimeout = 2 * time.Second
 
 // Lists is the part of catalog.Catalog that keeps what rules were resolved to, and where they have stopped streams.
 type Lists interface {
@@ -34,10 +30,14 @@ type Lists interface {
 func (s *Service) Rules(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error) {
 	for {
 		rules, err := sub.Rules().View()
-		if err != nil || rules.Answers(ts) {
-			return rules, err
+		if err != nil {
+			return nil, err
 		}
-		// The last release must have stopped adding to a lineage, and the cache may lack what it has added.
+		if !rules.Narrows() || rules.Answers(ts) && sub.SinkKind().EventsOnly && !sub.Snapshot { // Those readers have no copy to refill.
+			return rules, nil
+		} else if rules.Answers(ts) {
+			return rules.RewoundFrom(sub.RewoundFrom()), nil
+		}
 		if err := s.config.Lists.RequireFormat(ctx); err != nil {
 			return nil, err
 		}
@@ -46,21 +46,26 @@ func (s *Service) Rules(ctx context.Context, sub *catalog.Subscription, ts uint6
 		} else if current.Epoch == sub.Epoch {
 			sub = current
 		}
-		list, err := s.extend(ctx, sub, ts)
-		if err == nil && list != nil {
-			sub, err = s.config.Lists.KeepList(ctx, sub, list)
+		if rules, err = s.Extended(ctx, sub, ts); err != nil {
+			return nil, err
 		}
+		list, err := rules.Encode()
 		if err != nil {
+			err = status.Errorf(codes.FailedPrecondition, "subscription %q: %v", sub.Name, err)
+			s.noteStop(ctx, sub, 0, 0, status.Convert(err).Message())
+			return nil, err
+		}
+		if sub, err = s.config.Lists.KeepList(ctx, sub, list); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// extend returns nil if sub's list answers from ts on.
-func (s *Service) extend(ctx context.Context, sub *catalog.Subscription, ts uint64) ([]byte, error) {
+// Extended is Rules for a command, and stores nothing.
+func (s *Service) Extended(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error) {
 	rules, err := sub.Rules().View()
 	if err != nil || rules.Answers(ts) {
-		return nil, err
+		return rules, err
 	}
 	var trail view.Trail
 	if rules.Answers(math.MaxUint64) {
@@ -71,11 +76,10 @@ func (s *Service) extend(ctx context.Context, sub *catalog.Subscription, ts uint
 	if err != nil {
 		return nil, err
 	}
-	list, err := rules.Extend(trail)
-	if err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "subscription %q: %v", sub.Name, err)
+	if rules, err = rules.Extend(trail); err != nil {
+		return nil, status.Errorf(codes.OutOfRange, "subscription %q: %v", sub.Name, err)
 	}
-	return list, nil
+	return rules, nil
 }
 
 // trailOfLineage ends where sub's lineage has last followed the DDLs. Streams check the later ones.
@@ -91,17 +95,6 @@ func (s *Service) trailOfLineage(ctx context.Context, sub *catalog.Subscription,
 		}
 	}
 	return s.Trail(ctx, filter.EveryTable, from, max(from, to))
-}
-
-// MigrateLineages gives lists to the subscriptions that the last release stored, read or not, while their history is held.
-func (s *Service) MigrateLineages(ctx context.Context) {
-	for wait.Sleep(ctx, migrationInterval) {
-		for _, sub := range s.config.Catalog.All() {
-			if rules := sub.Rules(); (len(rules.Lineage) > 0 || len(rules.List) == 0) && rules.Narrow() && sub.Failure == "" {
-				_, _ = s.Rules(ctx, sub, math.MaxUint64) // Its streams meet any error again, and report it.
-			}
-		}
-	}
 }
 
 // CheckUpTo checks the DDLs before a stream's position that no stream of these rules is known to have passed.
@@ -146,12 +139,15 @@ func (s *Service) checkUpTo(ctx context.Context, sub *catalog.Subscription, rule
 
 // NoteStop has statuses say why the rules let a stream go no further than ts.
 func (s *Service) NoteStop(ctx context.Context, sub *catalog.Subscription, reader *pullerv1.Reader, ts uint64, reason string) {
-	if reader.Session == 0 { // A peek disturbs nobody.
-		return
+	if reader.Session != 0 { // A peek disturbs nobody.
+		s.noteStop(ctx, sub, reader.Part, ts, reason)
 	}
+}
+
+func (s *Service) noteStop(ctx context.Context, sub *catalog.Subscription, part uint32, ts uint64, reason string) {
 	ctx, cancel := context.WithTimeout(ctx, noteStopTimeout)
 	defer cancel()
-	if err := s.config.Lists.NoteStop(ctx, sub, reader.Part, ts, reason); err != nil {
+	if err := s.config.Lists.NoteStop(ctx, sub, part, ts, reason); err != nil {
 		s.config.Logger.Warn("cannot record why a stream has stopped", "subscription", sub.Name, "reason", reason, "error", err)
 	}
 }

@@ -57,6 +57,7 @@ func audienceOf(sub *catalog.Subscription, wanted schema.Wanted, set keys.Set) a
 func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, error) {
 	effects, err := commit.Effect(a.wanted)
 	a.view = a.view.At(commit.TS)
+	turns := a.turnsIn(commit, effects)
 	for _, effect := range effects {
 		before, after := effect.Before, effect.After
 		if err != nil || before == nil || after == nil {
@@ -74,7 +75,13 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 			effect.Before, effect.After = before, after
 		}
 	}
-	return effects, err
+	for _, turn := range turns {
+		before, after := a.view.At(commit.TS-1).Narrowed(turn.Before), a.view.Narrowed(turn.After)
+		if a.view.Amend(turn); a.byAddress && a.view.At(commit.TS-1).Sends(turn.Before) && schema.Address(before) != schema.Address(after) {
+			turn.Emptied, turn.Snapshot = true, true
+		}
+	}
+	return append(effects, turns...), err
 }
 
 // SendSchemas implements leg.Selector.
@@ -107,6 +114,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 			if w.importing == nil {
 				importing = k.importing.before(commits)
 			}
+			commits = withTurns(commits, &k.history, scope.Wanted, rules, from, resolved)
 			if sent < first {
 				list, highestID = history.List(from, scope), k.highestID
 			}
@@ -120,7 +128,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 		if w.view = rules; w.importing == nil {
 			w.importing = importing
 			if a := w.audience; leg.Selection.Unchanged {
-				ahead.Go(func() { s.sendUnchanged(ctx, a, leg.Selection.ByTable, send) })
+				ahead.Go(func() { s.sendUnchanged(ctx, a, leg.Selection.ByTable, pastTurns(rules, send)) })
 			}
 			// An earlier leg may have heard of an import sooner or later than this one.
 			w.ts, w.awaited = sent+1, w.importing.awaited(w.audience)
@@ -222,7 +230,10 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
 		kind, table := byte('t'), effects[i].After
-		effects[i].OldRows = w.eventsOnly && !commit.Imports(table) // The stream may yet add a snapshot.
+		effects[i].OldRows = w.eventsOnly && !commit.Imports(table)             // The stream may yet add a snapshot.
+		if table == effects[i].Before && !w.view.At(commit.TS-1).Sends(table) { // A command has added it.
+			effects[i].OldRows = false
+		}
 		if table == nil {
 			kind, table = 'x', effects[i].Before
 		}

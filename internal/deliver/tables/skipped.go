@@ -17,12 +17,13 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 		return nil, err
 	}
 	a, commits := audienceOf(sub, e.scope.Wanted, sub.Ranges), e.commits(from, to)
-	if a.raw || len(commits) == 0 {
+	if a.raw || len(commits) == 0 && !sub.Rules().Narrow() {
 		return a.prefixesClearedBy(commits), nil
 	}
 	if a.view, err = s.Rules(ctx, sub, from); err != nil {
 		return nil, err
 	}
+	commits = withTurns(commits, &e.history, e.scope.Wanted, a.view, from, to)
 	first, last := e.history.At(from, e.scope), e.history.At(to, e.scope)
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))

@@ -36,7 +36,7 @@ type keptStatus struct {
 // Status says which of sub's tables wait, as far as the puller has read the definitions.
 func (s *Service) Status(sub *catalog.Subscription) view.Status {
 	stored := sub.Rules()
-	if !stored.Narrow() || stored.KeysOnly && len(stored.Where) == 0 && len(filter.Withheld(stored.Tables)) == 0 {
+	if !stored.Narrow() || stored.KeysOnly && len(stored.Where) == 0 && len(filter.BarredByName(stored.Tables)) == 0 && !view.IsMarked(stored.List) {
 		return view.Status{}
 	}
 	k := s.awaitLoad()
@@ -78,7 +78,7 @@ func (k *keptStatus) follow(rules *view.Rules, s *selection) view.Status {
 			}
 		}
 		for _, change := range commit.Changes {
-			if table := change.After; s.scope.Wanted.Has(table) && rules.At(commit.TS).IsNotable(table.Table) {
+			if table := change.After; s.scope.Wanted.Has(table) && rules.IsNotable(table.Table) {
 				k.notable[table.Id], isOutdated = table.Table, true
 			}
 		}
@@ -88,7 +88,7 @@ func (k *keptStatus) follow(rules *view.Rules, s *selection) view.Status {
 		for _, id := range slices.Sorted(maps.Keys(k.notable)) {
 			tables = append(tables, k.notable[id])
 		}
-		k.status = rules.At(h.To).Status(tables, func(database, table string) bool {
+		k.status = rules.Status(tables, func(database, table string) bool {
 			return s.scope.Wanted(database, table) && len(h.At(h.To, schema.Named(database, table))) > 0
 		})
 	}

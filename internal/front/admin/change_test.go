@@ -22,7 +22,7 @@ func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64, _ ...*vie
 	return view.TrailOf(view.Step{TS: from}, view.Step{TS: to}), nil
 }
 
-func (emptyTiDB) Rules(_ context.Context, sub *catalog.Subscription, _ uint64) (*view.Rules, error) {
+func (emptyTiDB) Extended(_ context.Context, sub *catalog.Subscription, _ uint64) (*view.Rules, error) {
 	return sub.Rules().View()
 }
 

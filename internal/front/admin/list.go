@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,6 +15,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/front/security"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
@@ -43,12 +45,15 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 	if change.ListOf = sub; err != nil || len(sub.Tables) == 0 || sub.Failure != "" { // The catalog refuses those.
 		return nil, err
 	}
-	acked, changed := s.cfg.Catalog.Progress(sub), change.RulesFor(sub)
-	rules, err := s.checkRules(ctx, changed, sub.Rules(), acked.Slowest().TS)
+	former, err := s.cfg.Tables.Extended(ctx, sub, math.MaxUint64)
 	if err != nil {
 		return nil, err
 	}
-	former, err := s.cfg.Tables.Rules(ctx, sub, math.MaxUint64)
+	if given := change.NewTables.GetRules(); former.AdmitsByOldRule() && (change.NewTables == nil || len(given) > 0 && !slices.Contains(given, "")) {
+		change.NewTables = &fairfeedv1.Rules{Rules: slices.Concat(filter.EveryTable, given)}
+	}
+	acked, changed := s.cfg.Catalog.Progress(sub), change.RulesFor(sub)
+	rules, err := s.checkRules(ctx, changed, sub.Rules(), acked.Slowest().TS)
 	if err != nil {
 		return nil, err
 	}
@@ -60,13 +65,50 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := rules.Resolve(trail, view.Command{Former: former, Given: view.Spec(change.Given(sub)), CheckedTS: checked, PositionTS: acked.Slowest().TS})
+	command, err := s.commandOver(ctx, sub, acked, former, trail)
+	if err != nil {
+		return nil, err
+	}
+	command.Given, command.IsExact = view.Spec(change.Given(sub)), sub.Snapshot && !sub.Rolling && acked.Slowest().TS <= sub.StartTS && acked.OwesRows()
+	resolved, err := rules.Resolve(trail, command)
 	if err != nil {
 		return nil, invalidIf(err)
 	}
 	change.List, change.ListDiffers, change.ListAdds = resolved.List, resolved.Differs, resolved.AddsTables
+	change.ListAdmits, change.ListRolls = resolved.Admits, resolved.Turns && !command.IsExact
 	listed := listChange(rules, resolved)
+	if resolved.Withholds {
+		listed.Kept = keptBy(sub.Options().Sink)
+	}
 	return listed, checkConfirmed(listed, confirmed)
+}
+
+// commandOver returns a command that replaces former rules, whose list it takes back to the start of a trail.
+func (s *Service) commandOver(ctx context.Context, sub *catalog.Subscription, acked catalog.Progress, former *view.Rules, trail view.Trail) (_ view.Command, err error) {
+	command := view.Command{Former: former, CheckedTS: sub.CheckedTS(former, acked), PositionTS: acked.Slowest().TS}
+	if !former.Narrows() {
+		return command, nil
+	}
+	if command.HorizonTS, err = s.cfg.Store.Safepoint(ctx); err != nil || former.Answers(trail[0]().TS) {
+		return command, err
+	}
+	if command.Former, err = former.Extend(trail); err != nil {
+		return command, status.Errorf(codes.OutOfRange, "subscription %q: %v", sub.Name, err)
+	}
+	return command, nil
+}
+
+// keptBy says what the sink at uri keeps of values that come to be withheld, if anything.
+func keptBy(uri string) string {
+	switch kind := sinkkind.Of(uri); {
+	case sinkkind.SkipsOf(uri).Any():
+		return "an archive keeps the rows and values that it already has; delete them there"
+	case kind.IsFolder:
+		return "the files and snapshots that are already written keep these values, until they expire or you delete them"
+	case uri != "" && !kind.KeepsPositions:
+		return "the messages that are already sent keep these values, until their topic or receiver drops them"
+	}
+	return ""
 }
 
 // listForSeek returns sub with a list that has settled the DDLs which the seek skips or undoes.
@@ -87,23 +129,25 @@ func (s *Service) listForSeek(
 		return nil, nil, err
 	}
 	if first := trail[0](); first.TS > max(checked, acked.Slowest().TS) && !rules.Answers(math.MaxUint64) {
-		rules, err = rules.MigrateUnseen(first)
+		rules = rules.MigrateUnseen(first)
 	} else if !rules.Answers(math.MaxUint64) {
-		rules, err = s.cfg.Tables.Rules(ctx, sub, first.TS)
+		rules, err = s.cfg.Tables.Extended(ctx, sub, first.TS)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	return resolveSeek(ctx, sub, acked, rules, trail, req)
+	return s.resolveSeek(ctx, sub, acked, rules, trail, req)
 }
 
-func resolveSeek(
+func (s *Service) resolveSeek(
 	ctx context.Context, sub *catalog.Subscription, acked catalog.Progress, rules *view.Rules, trail view.Trail, req *fairfeedv1.SeekSubscriptionRequest,
 ) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
-	resolved, err := rules.Resolve(trail, view.Command{
-		Former: rules, CheckedTS: sub.CheckedTS(rules, acked), PositionTS: acked.Slowest().TS,
-		HasFailed: sub.Failure != "", HasStopped: sub.Stopped(acked) != "", HasSink: sub.Options().Sink != "",
-	})
+	command, err := s.commandOver(ctx, sub, acked, rules, trail)
+	if err != nil {
+		return nil, nil, err
+	}
+	command.HasFailed, command.HasStopped, command.HasSink = sub.Failure != "", sub.Stopped(acked) != "", sub.Options().Sink != ""
+	resolved, err := command.Former.Resolve(trail, command)
 	if err != nil {
 		return nil, nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
@@ -144,14 +188,15 @@ func (s *Service) skipRenames(
 	} else if err != nil {
 		return nil, nil, err
 	}
-	return resolveSeek(ctx, sub, acked, rules, trail, req)
+	return s.resolveSeek(ctx, sub, acked, rules, trail, req)
 }
 
 func listChange(rules *view.Rules, resolved view.Resolution) *fairfeedv1.ListChange {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", resolved.NewlySent, resolved.NewlyWaiting))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", resolved.NewlySent, resolved.NewlyWaiting, resolved.LeftOut))
 	some := func(names []string) []string { return names[:min(len(names), maxListedNames)] }
 	return &fairfeedv1.ListChange{
 		NewlySent: some(resolved.NewlySent), NewlySentCount: uint64(len(resolved.NewlySent)), NewlyWaiting: some(resolved.NewlyWaiting),
+		LeftOut: some(resolved.LeftOut), LeftOutCount: uint64(len(resolved.LeftOut)),
 		NewTablesWait: rules.NewTablesWait(), HistoryLost: resolved.HistoryLost, Digest: fmt.Sprintf("%x", digest[:16]),
 	}
 }

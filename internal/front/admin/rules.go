@@ -17,15 +17,19 @@ import (
 
 // checkRules refuses rules that would leave out less than was meant, for streams that begin at ts, or now if that is 0.
 func (s *Service) checkRules(ctx context.Context, rules, former catalog.Rules, ts uint64) (*view.Rules, error) {
-	parsed, err := rules.View()
+	rules.List, rules.Lineage = nil, nil
+	_, err := rules.View()
 	if err == nil {
 		err = invalidIf(cmp.Or(filter.CheckMarks(rules.Tables, former.Tables), filter.CheckMarks(rules.Columns, former.Columns),
-			filter.CheckMarks(rules.NewTables, former.NewTables)))
+			filter.CheckMarks(rules.NewTables, former.NewTables), filter.CheckOrder(rules.Tables, former.Tables)))
 	}
 	if err == nil {
 		err = s.checkExclusions(ctx, rules.Tables, former.Tables, ts)
 	}
-	return parsed, err
+	if err != nil {
+		return nil, err
+	}
+	return view.Propose(view.Spec(rules))
 }
 
 func checkSize(kept []string, added ...[]string) error {
@@ -62,20 +66,28 @@ func (s *Service) checkExclusions(ctx context.Context, rules, former []string, t
 	if len(exclusions) == 0 {
 		return nil
 	}
-	if _, err := filter.Parse(rules); err != nil {
+	parsed, err := filter.Parse(rules)
+	if err != nil {
 		return invalidIf(err)
 	}
 	trail, err := s.trail(ctx, filter.Reversed(exclusions), []uint64{ts})
 	if err != nil {
 		return err
 	}
-	names := filter.NewNames(rules)
+	names, present, decided := filter.NewNames(rules), filter.NewNames(nil), filter.NewNames(nil)
 	for step := range trail.Steps() {
 		for _, c := range step.Changes {
 			if c.After != nil {
 				names.Add(c.After.Database, c.After.Name)
+				present.Add(c.After.Database, c.After.Name)
+			}
+			if t := c.After; t != nil && (!parsed.Matches(t.Database, t.Name) || parsed.Spells(t.Database, t.Name)) {
+				decided.Add(t.Database, t.Name)
 			}
 		}
+	}
+	if err := present.CheckDecided(exclusions, decided); err != nil {
+		return invalidIf(err)
 	}
 	if names.CheckExclusions(exclusions) == nil {
 		return nil
@@ -138,9 +150,13 @@ func (s *Service) addNarrowing(out *fairfeedv1.Subscription, standing catalog.St
 	slices.Sort(skipped)
 	addLacks(out, skipped, func(name string) *fairfeedv1.Lack {
 		return &fairfeedv1.Lack{
-			Reason: "for some of the past that it replays, it does not send " + name, Remedy: "let its consumers catch up",
+			Reason: "for some of the past that it has yet to read, it does not send " + name,
+			Remedy: "let its consumers catch up; or first, if that is a table that has been dropped, name it with `subscription change --add-table`",
 		}
 	})
+	if implied := listed.Implied; len(implied.Tables)+len(implied.Columns)+len(implied.Where) > 0 {
+		out.ImpliedRules = &fairfeedv1.ImpliedRules{Tables: implied.Tables, Columns: implied.Columns, Where: implied.Where}
+	}
 	note := func(text string, names []string) {
 		if len(names) > 0 {
 			out.StateReason = join(out.StateReason, text+monitor.Some(names))

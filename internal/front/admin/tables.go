@@ -23,6 +23,7 @@ type Tables interface {
 	Definitions(ctx context.Context, rules []string, ts uint64) ([]*fairfeedv1.Table, error)
 	Trail(ctx context.Context, rules []string, from, to uint64, near ...*view.Rules) (view.Trail, error)
 	Rules(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error)
+	Extended(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error)
 	Status(sub *catalog.Subscription) view.Status
 	Databases(ctx context.Context, ts uint64) ([]string, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription

@@ -2,7 +2,9 @@ package filter
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -39,22 +41,28 @@ func (n *Names) Add(database, table string) {
 
 // MayCome reports whether the patterns match one of the tables, but for the names that a * marks as yet to come.
 func (n *Names) MayCome(database, table Pattern) bool {
+	if !table.IsOpen() {
+		return n.has(database, table)
+	}
+	return database.IsOpen() || slices.ContainsFunc(slices.Collect(maps.Keys(n.tables)), database.Matches)
+}
+
+func (n *Names) has(database, table Pattern) bool {
 	for name, tables := range n.tables {
-		if !database.Matches(name) {
-			continue
-		}
-		if table.IsOpen() || table.Plain != "" && tables[table.Plain] {
+		if database.Matches(name) && (table.Plain != "" && tables[table.Plain] || table.Plain == "" && hasMatch(tables, table)) {
 			return true
 		}
-		for name := range tables {
-			if table.Plain != "" {
-				break
-			} else if table.Matches(name) {
-				return true
-			}
+	}
+	return false
+}
+
+func hasMatch(names map[string]bool, pattern Pattern) bool {
+	for name := range names {
+		if pattern.Matches(name) {
+			return true
 		}
 	}
-	return database.IsOpen() && table.IsOpen()
+	return false
 }
 
 // NewExclusions returns those of valid rules that leave tables out, and that former has with no sign or any.
@@ -80,6 +88,58 @@ func (n *Names) CheckExclusions(exclusions []string) error {
 		}
 	}
 	return nil
+}
+
+// CheckOrder refuses valid rules in which a later one accepts all that a "!" rule leaves out, unless that was so in former too.
+func CheckOrder(rules, former []string) error {
+	wasVoid := voidExclusions(former)
+	void := voidExclusions(rules)
+	for _, exclusion := range rules {
+		if later := void[exclusion]; later != "" && wasVoid[exclusion] == "" {
+			return errVoid(exclusion, fmt.Sprintf("the later rule %.100q accepts", later))
+		}
+	}
+	return nil
+}
+
+// CheckDecided refuses a "!" rule that matches some of n's tables, and none of those that no later pattern accepts.
+func (n *Names) CheckDecided(exclusions []string, decided *Names) error {
+	for _, text := range exclusions {
+		if database, table, _, ok := split(text); ok && bars(text) && n.has(database, table) && !decided.has(database, table) {
+			return errVoid(text, "some later rule accepts")
+		}
+	}
+	return nil
+}
+
+func errVoid(exclusion, later string) error {
+	return fmt.Errorf("the rule %.100q would leave out no table, since %s them all; put it after that, or take it out: "+
+		"a change does so with --add-table and the same pattern", exclusion, later)
+}
+
+// voidExclusions has for each such "!" rule the later one that covers it.
+func voidExclusions(rules []string) map[string]string {
+	void, patterns, plain := make(map[string]string), make(map[string][2]Pattern), make(map[[2]string]string)
+	for _, text := range slices.Backward(rules) {
+		switch database, table, excludes, ok := split(text); {
+		case !ok:
+		case !excludes && database.Plain != "" && table.Plain != "":
+			plain[[2]string{database.Plain, table.Plain}] = text
+		case !excludes:
+			patterns[text] = [2]Pattern{database, table}
+		case bars(text):
+			later := plain[[2]string{database.Plain, table.Plain}]
+			for other, names := range patterns {
+				if names[0].Covers(database) && names[1].Covers(table) {
+					later = max(later, other)
+				}
+			}
+			if later != "" {
+				void[text] = later
+			}
+		}
+	}
+	return void
 }
 
 // CheckRoutes refuses a valid route that matches no table, since the table that was meant would keep its name.

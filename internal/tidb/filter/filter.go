@@ -159,6 +159,7 @@ func Append(rules, more []string) []string {
 		if replaced[names] = true; strings.HasPrefix(text, "-") && had["!"+names] {
 			more[i] = "!" + names
 		}
+		had["!"+names] = bars(more[i])
 	}
 	return append(slices.DeleteFunc(rules, func(text string) bool {
 		names, _ := cutSign(text)

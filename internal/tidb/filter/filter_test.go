@@ -73,10 +73,16 @@ func TestRulesThatWouldCompileToGigabytesAreRefused(t *testing.T) {
 func TestASubtractionWithholdsNothingAndEndsNoExclusion(t *testing.T) {
 	rules := Append([]string{"shop.*", "!shop.cards", "shop.old"}, []string{Subtraction("shop.old"), Subtraction("shop.tmp*"), Subtraction("shop.cards")})
 	f, err := Parse(rules)
-	if got := strings.Join(rules, " "); err != nil || got != "shop.* -shop.old !shop.tmp* !shop.cards" || f.Matches("shop", "old") {
+	if got := strings.Join(rules, " "); err != nil || got != "shop.* -shop.old -shop.tmp* !shop.cards" || f.Matches("shop", "old") {
 		t.Errorf("the rules are %s (error: %v)", got, err)
 	}
-	if withheld := Withheld(rules); len(withheld) != 1 || withheld[0] != "shop.cards" {
+	if withheld := Barred(rules); len(withheld) != 1 || withheld[0] != "shop.cards" {
 		t.Errorf("they withhold %q", withheld)
+	}
+}
+
+func TestOneCommandEndsAnExclusionAndSubtractsItsTable(t *testing.T) {
+	if rules := Append([]string{"shop.*", "!shop.old"}, []string{"shop.old", Subtraction("shop.old")}); len(Barred(rules)) > 0 {
+		t.Errorf("the rules are %q", rules)
 	}
 }

@@ -20,31 +20,21 @@ func Excludes(text string) bool {
 }
 
 // Subtraction returns the rule that leaves out what another picks, and withholds nothing.
-func Subtraction(text string) string {
-	if withholds("!" + text) {
-		return "-" + text
-	}
-	return "!" + text
+func Subtraction(text string) string { return "-" + text }
+
+func bars(text string) bool { return strings.HasPrefix(strings.TrimSpace(text), "!") }
+
+// Barred returns rules that accept the tables of the "!" rules among these.
+func Barred(rules []string) []string {
+	return Reversed(slices.DeleteFunc(slices.Clone(rules), func(text string) bool { return !bars(text) }))
 }
 
-// withholds reports whether a "!" rule names tables in full, in whichever databases. Other rules only pick among names.
-func withholds(text string) bool {
-	if !strings.HasPrefix(strings.TrimSpace(text), "!") {
-		return false
-	}
-	_, table, _, ok := split(text)
-	return ok && table.Plain != ""
-}
-
-// Withheld returns rules that accept the tables which these withhold.
-func Withheld(rules []string) []string {
-	var own []string
-	for _, text := range rules {
-		if withholds(text) {
-			own = append(own, text)
-		}
-	}
-	return Reversed(own)
+// BarredByName is Barred for the rules that name tables in full, in whichever databases.
+func BarredByName(rules []string) []string {
+	return slices.DeleteFunc(Barred(rules), func(text string) bool {
+		_, table, _, ok := split(text)
+		return !ok || table.Plain == ""
+	})
 }
 
 // Reversed returns rules that accept the tables which some exclusions leave out.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -21,7 +20,7 @@ func (s *resolver) checkNames() (awaited []string, _ error) {
 		return nil, nil
 	}
 	for _, version := range slices.Concat(s.ended, s.last) {
-		v := r.under(version.table, version.entry)
+		v := r.under(version.table, cmp.Or(version.entry, noEntry))
 		isMatched := r.tables().Matches(splitName(v.name))
 		if isMatched || r.excludes(v.name) {
 			followed.Add(splitName(v.name))
@@ -40,9 +39,9 @@ func (s *resolver) checkNames() (awaited []string, _ error) {
 		for i, name := range rule.names {
 			switch ofTable := i == 0; {
 			case matched[name.key] || ofTable && followed.MayCome(rule.database, rule.table):
-			case ofTable && hasTables && s.givesRules():
+			case ofTable && hasTables && !s.isSeek:
 				return nil, fmt.Errorf("%.100q names no table that is followed; %s", rule.text, filter.Advice)
-			case used[rule.names[0].key] && s.givesRules():
+			case used[rule.names[0].key] && !s.isSeek:
 				return nil, fmt.Errorf("the columns %.100q: no table of theirs has a column %q; %s", rule.text, name.column, columnAdvice)
 			case !name.kept:
 				awaited = append(awaited, name.key)
@@ -89,72 +88,6 @@ func (s *Stream) checkAwaited(v view) error {
 			if s.rules.list.awaited[name.key] && !s.matched[name.key] && (j == 0 || slices.Contains(v.rules, all[i])) {
 				return v.errorf("its rows are not sent, since %q of the rule %.100q has matched nothing, and may be misspelt; correct it with `subscription change`, or %s",
 					cmp.Or(name.column, all[i].table), all[i].text, columnAdvice)
-			}
-		}
-	}
-	return nil
-}
-
-// copyFinder keeps a wildcard from listing a table that has every column of another, and would send what that one withholds.
-// It decides nothing: the command must name such a table.
-type copyFinder struct {
-	// unnamed has one of each kind. originals has them by the name of their last column.
-	unnamed   []suspect
-	originals map[string][]suspect
-	kinds     map[string]bool
-}
-
-type suspect struct {
-	view
-	// isNew says that the command begins to send the table, or to withhold some of it.
-	isNew bool
-}
-
-func (f *copyFinder) add(r *Rules, was, is view, wasExcluded bool) {
-	isExcluded := r.excludes(is.name)
-	if !r.withholds || !is.sent && !isExcluded || len(is.table.Columns) == 0 {
-		return
-	}
-	if f.kinds == nil {
-		f.kinds, f.originals = make(map[string]bool), make(map[string][]suspect)
-	}
-	columns := columnNames(is.table)
-	isFirst := func(role string, isNew bool) bool {
-		kind := fmt.Sprint(role, isNew, isExcluded, columns, is.leftOut(), len(is.conditions()) > 0)
-		defer func() { f.kinds[kind] = true }()
-		return !f.kinds[kind]
-	}
-	if is.sent && !r.permits(is.name) && isFirst("copy", !was.sent) {
-		f.unnamed = append(f.unnamed, suspect{is, !was.sent})
-	}
-	isNew := isExcluded && !wasExcluded || is.sent && (!was.sent || was.reveals(is) != "")
-	if last := columns[len(columns)-1]; (isExcluded || len(is.rules) > 0) && isFirst("original", isNew) {
-		f.originals[last] = append(f.originals[last], suspect{is, isNew})
-	}
-}
-
-func columnNames(table *fairfeedv1.Table) (names []string) {
-	for _, column := range table.Columns {
-		names = append(names, strings.ToLower(column.Name))
-	}
-	return names
-}
-
-func (f *copyFinder) check() error {
-	for _, v := range f.unnamed {
-		columns := columnNames(v.table)
-		for _, column := range columns {
-			for _, original := range f.originals[column] {
-				theirs := columnNames(original.table)
-				// Nearly every table has all of one that is just an id.
-				isWider := len(columns) > 2*len(theirs) || len(theirs) == 1 && len(columns) > 1
-				if !v.isNew && !original.isNew || isWider || !within(theirs, columns) {
-					continue
-				}
-				if !original.sent || len(v.revealedColumns(original.view)) > 0 || len(original.conditions()) > 0 && len(v.conditions()) == 0 {
-					return v.errorf("it has every column of %s, and may be a copy of what is withheld there; name it in a rule of its own: "+
-						"with --table or --add-table to send it, or after ! to leave it out", spell(original.name))
-				}
 			}
 		}
 	}

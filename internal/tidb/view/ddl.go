@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -75,7 +77,8 @@ func (r *Rules) moves(step Step, was func(*fairfeedv1.Table) view) iter.Seq[move
 					m.lenders = append(m.lenders, was(owner))
 				}
 			}
-			isToolsSwap := !r.spec.StopsAtSwaps && !c.Replaced && m.holder.allowed && holder.After != nil && leftover.MatchString(nameOf(holder.After))
+			isToolsSwap := !r.spec.StopsAtSwaps && !c.Replaced && m.holder.allowed && holder.After != nil && leftover.MatchString(nameOf(holder.After)) &&
+				slices.ContainsFunc(c.After.Columns, func(column *fairfeedv1.Column) bool { return hasColumn(holder.Before, column, asCopied) })
 			if r.inherit(&m, c, gone, isToolsSwap); !yield(m) {
 				return
 			}
@@ -274,11 +277,15 @@ func (m move) checkReveals() error {
 		}
 		return v.errorf("%s; %s%s to send it, or %s", m.heir.entry.Waits, remedy, tableFlag("--add-table", name), tableFlag("--remove-table", name))
 	case m.source != "" || len(v.revealedColumns(m.heir)) == 0:
-		return v.errorf("%s, so %s would no longer be left out; %s%s to send it under the rules of both, "+
-			"or --columns '%s: *' --where '%[5]s: TRUE' to send it whole", cmp.Or(m.source, "it has another's rules"), what, remedy, tableFlag("--add-table", v.name), spell(v.name))
+		return v.errorf("%s, so %s would no longer be left out; %s", cmp.Or(m.source, "it has another's rules"), what, v.bothOrWhole())
 	}
 	column := v.revealedColumns(m.heir)[0]
 	return v.errorf("its column %q, which was %q, would no longer be left out; %s", column, m.heir.leftOut()[strings.ToLower(column)], columnRemedy)
+}
+
+// bothOrWhole is the remedy for a table that has got another's rules.
+func (v view) bothOrWhole() string {
+	return fmt.Sprintf("%s%s to send it under the rules of both, or --columns '%s: *' --where '%[3]s: TRUE' to send it whole", remedy, tableFlag("--add-table", v.name), spell(v.name))
 }
 
 const columnRemedy = "with `subscription change --columns`, put its name beside the old one: " +
@@ -286,22 +293,38 @@ const columnRemedy = "with `subscription change --columns`, put its name beside 
 
 // checkHides fails if a column that was sent gets a name that no rule mentions, and that is not sent.
 func (m move) checkHides() error {
-	before, after := m.before, m.byName
-	if !before.sent {
-		before = m.holder
-	}
-	if !before.sent || !after.sent || after.keysOnly {
-		return nil
-	}
-	earlier, later := before.leftOut(), after.leftOut()
-	for origin, column := range origins(before.table, after.table, pairingOf(m.before.sent)) {
-		former, name := strings.ToLower(origin.Name), strings.ToLower(column.Name)
-		isMeant := slices.ContainsFunc(after.rules, func(r *rule) bool { return r.leftOut.plain[name] })
-		if name != former && earlier[former] == "" && later[name] != "" && !isMeant {
-			return after.errorf("its column %q, which was %q, would be left out from now on; %s", column.Name, origin.Name, columnRemedy)
-		}
+	for origin, column := range m.hidden() {
+		return m.byName.errHides(column.Name, origin.Name)
 	}
 	return nil
+}
+
+func (v view) errHides(column, former string) error {
+	return v.errorf("its column %q, which was %q, would be left out from now on; %s", column, former, columnRemedy)
+}
+
+// hidden yields such columns, before and after.
+func (m move) hidden() iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
+	return func(yield func(origin, column *fairfeedv1.Column) bool) {
+		before, after := m.before, m.byName
+		if !before.sent {
+			before = m.holder
+		}
+		if !before.sent || !after.sent || after.keysOnly {
+			return
+		}
+		earlier, later := before.leftOut(), after.leftOut()
+		for origin, column := range origins(before.table, after.table, pairingOf(m.before.sent)) {
+			former, name := strings.ToLower(origin.Name), strings.ToLower(column.Name)
+			if name != former && earlier[former] == "" && later[name] != "" && !after.namesLeftOut(name) && !yield(origin, column) {
+				return
+			}
+		}
+	}
+}
+
+func (v view) namesLeftOut(column string) bool {
+	return slices.ContainsFunc(v.rules, func(r *rule) bool { return r.leftOut.plain[column] })
 }
 
 // checkLoses fails if a rename would take a table's rows from the copy.
@@ -309,7 +332,7 @@ func (r *Rules) checkLoses(m move) error {
 	switch {
 	case m.holder.sent && !m.before.sent && r.spec.StopsAtSwaps:
 		return m.byName.errorf("another table has been swapped in under its name; %s%s to send that one", remedy, tableFlag("--add-table", m.byName.name))
-	case r.isMissed(m) && !m.byName.sent && !r.spec.DropsRenamed:
+	case r.isMissed(m) && !m.byName.sent && (!r.spec.DropsRenamed || m.before.name == m.byName.name):
 		return errLeaves(m.before.name, m.byName.name, "")
 	}
 	return nil
@@ -334,6 +357,9 @@ func errLeaves(from, to tableName, why string, others ...tableName) error {
 	if len(others) > mostNamed {
 		them += " (with a wildcard or a flag for the rest)"
 	}
+	if why == "" && from == to {
+		why = "it has a tool's name, and no longer the id or the columns with which it was listed"
+	}
 	return fmt.Errorf("the table %s would be dropped from the copy, since %s; %s%s to keep %s, or %s to drop %[5]s",
 		spell(from), cmp.Or(why, "it is renamed to "+spell(to)), remedy, keep, them, drop)
 }
@@ -353,16 +379,24 @@ func (r *Rules) Amend(change *fairfeedv1.TableChange) {
 		shows = shows || earlier[strings.ToLower(origin.Name)] != "" && later[strings.ToLower(column.Name)] == ""
 	}
 	// A condition that does not suit the table stops the stream at its next row. Until then the copy keeps what it has.
-	if shows || !pickSameRows(before, after) && r.suits(after) == nil {
+	if !shows && (pickSameRows(before, after) || r.suits(after) != nil) {
+		return
+	}
+	// At a turn, the change of rules itself owes the rows, if it asks for any.
+	if change.Snapshot || r.ts <= max(r.list.scansUntilTS, r.rewoundTS) || !proto.Equal(change.Before, change.After) {
 		change.Emptied, change.EmptiedPartitions, change.Snapshot, change.Overwritten = true, nil, true, false
 	}
 }
 
 func pickSameRows(a, b view) bool {
-	tested := b.tested()
-	return slices.Equal(a.conditions(), b.conditions()) && len(a.tested()) == len(tested) && !slices.ContainsFunc(a.tested(), func(x *fairfeedv1.Column) bool {
-		return !slices.ContainsFunc(tested, func(y *fairfeedv1.Column) bool {
-			return x.Id == y.Id && x.Name == y.Name && x.Type == y.Type && x.Collation == y.Collation
-		})
-	})
+	picks := func(v view) (all []string) {
+		for _, r := range only(v.rules, (*rule).picksRows) {
+			for _, name := range r.where.Columns() {
+				column := r.column(name, v.table)
+				all = append(all, fmt.Sprint(name, column.GetId(), column.GetType(), column.GetCollation()))
+			}
+		}
+		return union(all, nil)
+	}
+	return slices.Equal(a.conditions(), b.conditions()) && slices.Equal(picks(a), picks(b))
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"hash/fnv"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,7 +19,7 @@ import (
 func (l *list) decodeLineage(encoded []byte) error {
 	l.lineage = new(catalogv1.Lineage)
 	err := decompress(encoded, l.lineage)
-	l.ts = max(l.lineage.RulesTs, l.lineage.BegunTs, l.lineage.TracedTs)
+	l.ts = max(l.lineage.RulesTs, l.lineage.BegunTs) // It may have traced later DDLs that no stream has passed.
 	for key, hasMatched := range l.lineage.Awaited {
 		if !hasMatched {
 			l.awaited[key] = true
@@ -29,18 +31,34 @@ func (l *list) decodeLineage(encoded []byte) error {
 // RulesTS returns when rules that have a lineage were set.
 func (r *Rules) RulesTS() uint64 { return r.list.lineage.GetRulesTs() }
 
-// migrating returns rules whose lineage answers up to ts.
-func (r *Rules) migrating(ts uint64) *Rules {
-	rules, l := *r, *r.list
-	rules.list, l.ts = &l, ts
-	return &rules
+// migrate returns rules with a list that sends what the lineage did along a trail.
+func (r *Rules) migrate(trail Trail) *Rules {
+	s := r.followLineage(trail)
+	for _, v := range s.last {
+		v.entry = s.keepSent(s.Former.under(v.table, v.entry))
+	}
+	return s.finishMigration(slices.Collect(maps.Keys(r.list.awaited)))
+}
+
+func (r *Rules) followLineage(trail Trail) *resolver {
+	end := trail[len(trail)-1]().TS
+	r = r.settledUpTo(end)
+	s := &resolver{Command: Command{Former: r, CheckedTS: end}, rules: r}
+	s.follow(trail)
+	return s
+}
+
+func (s *resolver) finishMigration(awaited []string) *Rules {
+	l := s.makeList(awaited)
+	l.commandTS, l.trustedTS, l.origin = l.since, math.MaxUint64, catalogv1.AllowList_ORIGIN_UNRECORDED
+	s.rules.spec.Lineage = nil
+	return s.rules
 }
 
 // MigrateUnseen returns rules with a list, for a lineage that has not seen the DDLs before the first step of a trail, since those are gone.
 // It takes only the tables that the lineage shows to be as they were.
-func (r *Rules) MigrateUnseen(listing Step) (_ *Rules, err error) {
+func (r *Rules) MigrateUnseen(listing Step) *Rules {
 	lineage, known := r.list.lineage, make(map[int64]bool)
-	r = r.migrating(listing.TS)
 	names := make(map[tableName]bool)
 	for id, last := range lineage.Tables {
 		known[id], names[joinName(last.Outline.GetDatabase(), last.Outline.GetName())] = true, true
@@ -49,8 +67,7 @@ func (r *Rules) MigrateUnseen(listing Step) (_ *Rules, err error) {
 			known[id] = true
 		}
 	}
-	s := &resolver{Command: Command{Former: r, CheckedTS: listing.TS}, rules: r}
-	s.follow(TrailOf(listing))
+	s := r.followLineage(TrailOf(listing))
 	for id, v := range s.present {
 		was, last := r.under(v.table, v.entry), lineage.Tables[id]
 		isSame := last.GetOutline() != nil && nameOf(last.Outline) == was.name && slices.Equal(last.PartitionSteps, was.record().PartitionSteps) &&
@@ -62,12 +79,7 @@ func (r *Rules) MigrateUnseen(listing Step) (_ *Rules, err error) {
 			v.entry.Waits = "the store no longer has the DDLs that show where its rows are from"
 		}
 	}
-	spec := r.spec
-	if spec.List, err = s.encode(nil); err != nil {
-		return nil, err
-	}
-	spec.Lineage = nil
-	return Parse(spec)
+	return s.finishMigration(nil)
 }
 
 func isHold(alias *catalogv1.Alias) bool { return len(alias.CopyOf) > 0 }

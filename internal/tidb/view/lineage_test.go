@@ -1,14 +1,19 @@
 package view
 
 import (
+	"bytes"
+	"compress/flate"
+	"crypto/sha256"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
 
@@ -62,7 +67,7 @@ func TestAMigratedLineageSendsWhatItsReleaseDid(t *testing.T) {
 			}
 			steps[i].TS = step.TS
 		}
-		c.List, c.Lineage = must(must(Parse(c.Spec)).Extend(TrailOf(append(steps, Step{TS: steps[len(steps)-1].TS})...))), nil
+		c.List, c.Lineage = must(must(must(Parse(c.Spec)).Extend(TrailOf(append(steps, Step{TS: steps[len(steps)-1].TS})...))).Encode()), nil
 		rules, tables := must(Parse(c.Spec)), make(map[int64]*fairfeedv1.Table)
 		for i, step := range steps {
 			for _, change := range step.Changes {
@@ -78,9 +83,7 @@ func TestAMigratedLineageSendsWhatItsReleaseDid(t *testing.T) {
 				if compared++; want == "" {
 					withheld++
 				}
-				// A tool's table is no longer sent unnamed, and has its original's terms.
-				isLess := within(strings.Fields(got), strings.Fields(want)) && (got == "" || strings.HasSuffix(got, "where") == strings.HasSuffix(want, "where"))
-				if got != want && (!isLess || !isToolsTable(nameOf(table))) {
+				if got != want {
 					t.Errorf("line %d: at %d, %s sends %q, and sent %q", line, step.TS, spell(nameOf(table)), got, want)
 				}
 			}
@@ -88,5 +91,35 @@ func TestAMigratedLineageSendsWhatItsReleaseDid(t *testing.T) {
 	}
 	if t.Logf("of %d tables, %d were not sent", compared, withheld); withheld == 0 || withheld == compared {
 		t.Error("the cases show nothing")
+	}
+}
+
+func withLineage(spec Spec, lineage *catalogv1.Lineage) *Rules {
+	var encoded bytes.Buffer
+	compressor := must(flate.NewWriter(&encoded, flate.BestSpeed))
+	must(compressor.Write(must(proto.Marshal(lineage))))
+	spec.Lineage = must(&encoded, compressor.Close()).Bytes()
+	return must(Parse(spec))
+}
+
+func TestALineageSettlesNoDDLThatItHasOnlyTraced(t *testing.T) {
+	if ts := withLineage(specOf("shop.t: !b"), &catalogv1.Lineage{RulesTs: 3, TracedTs: 9}).SettledTS(); ts != 3 {
+		t.Errorf("it has settled those up to %d", ts)
+	}
+}
+
+func TestALineageOfTooManyTablesTakesItsRemedy(t *testing.T) {
+	t.Parallel()
+	step := Step{TS: 1}
+	for id := range 30_000 {
+		step.Changes = append(step.Changes, &fairfeedv1.TableChange{After: tableOf(fmt.Sprintf("%d t%x a", id+1, sha256.Sum256(fmt.Append(nil, id))))})
+	}
+	former := must(withLineage(specOf("||!shop.cards"), &catalogv1.Lineage{RulesTs: 1}).Extend(TrailOf(step, Step{TS: 1})))
+	if _, err := former.Encode(); err == nil || !strings.Contains(err.Error(), "--new-tables") {
+		t.Errorf("storing its list gives %v", err)
+	}
+	rules, err := resolve(specOf("||!shop.cards|shop.*"), Command{Former: former, CheckedTS: 1}, step, Step{TS: 2})
+	if err != nil || !rules.At(1).Sends(step.Changes[0].After) {
+		t.Errorf("after the remedy it sends nothing (error: %v)", err)
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"compress/flate"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -21,36 +23,59 @@ const (
 	maxDecodedBytes = 64 << 20
 )
 
-// list is a decoded AllowList. It answers for the times from since on, and has settled the DDLs up to ts.
+// The first byte of a list that the last release must not read. No DEFLATE stream begins with either.
+const (
+	strictMark  = 0xff
+	lenientMark = 0xfe
+)
+
+// IsMarked reports whether a stored list may withhold something, whatever its rules are, and the last release cannot read it.
+func IsMarked(list []byte) bool { return len(list) > 0 && list[0] >= lenientMark }
+
+// list is a decoded AllowList, whose fields say more.
 type list struct {
-	since, ts uint64
-	byName    map[tableName]*catalogv1.ListedTable
-	byID      map[int64]*catalogv1.ListedTable
-	past      map[int64][]*catalogv1.ListedTable
-	awaited   map[string]bool
-	former    []*catalogv1.FormerRules
+	since, ts, commandTS, trustedTS, openTS, scansUntilTS uint64
+
+	byName  map[tableName]*catalogv1.ListedTable
+	byID    map[int64]*catalogv1.ListedTable
+	awaited map[string]bool
+	// verdicts and past are by id.
+	verdicts map[int64][]*verdict
+	past     map[int64][]*catalogv1.ListedTable
+	former   []*catalogv1.FormerList
+	origin   catalogv1.AllowList_Origin
 	// lineage is set until rules that narrow have a list of their own. It then answers in the list's place.
 	lineage *catalogv1.Lineage
 }
 
 func newList() *list {
 	return &list{
-		byName: make(map[tableName]*catalogv1.ListedTable), byID: make(map[int64]*catalogv1.ListedTable),
-		past: make(map[int64][]*catalogv1.ListedTable), awaited: make(map[string]bool),
+		byName: make(map[tableName]*catalogv1.ListedTable), byID: make(map[int64]*catalogv1.ListedTable), awaited: make(map[string]bool),
+		verdicts: make(map[int64][]*verdict), past: make(map[int64][]*catalogv1.ListedTable),
 	}
 }
 
 func (r *Rules) decodeList() (*list, error) {
-	l, stored := newList(), new(catalogv1.AllowList)
-	if r.Narrows() && (len(r.spec.Lineage) > 0 || len(r.spec.List) == 0) {
+	if r.hasRules() && (len(r.spec.Lineage) > 0 || len(r.spec.List) == 0) {
+		l := newList()
 		return l, l.decodeLineage(r.spec.Lineage)
 	}
-	err := decompress(r.spec.List, stored)
-	l.since, l.ts, l.former = stored.SinceTs, stored.Ts, stored.Former
+	stored := new(catalogv1.AllowList)
+	if err := decompress(r.spec.List, stored); err != nil {
+		return nil, err
+	}
+	if !IsMarked(r.spec.List) {
+		stored.CommandTs, stored.Origin = stored.SinceTs, catalogv1.AllowList_ORIGIN_UNRECORDED
+	}
+	return listOf(stored)
+}
+
+func listOf(stored *catalogv1.AllowList) (*list, error) {
+	l := newList()
+	l.since, l.ts, l.commandTS, l.trustedTS = stored.SinceTs, stored.Ts, stored.CommandTs, stored.TrustedTs
+	l.openTS, l.scansUntilTS, l.former, l.origin = stored.OpenTs, stored.ScansUntilTs, stored.Former, stored.Origin
 	for _, entry := range stored.Tables {
-		if l.byName[entry.Name] = entry; entry.Id != 0 {
-			l.byID[entry.Id] = entry
-		}
+		l.add(entry)
 	}
 	for _, entry := range stored.Past {
 		l.past[entry.Id] = append(l.past[entry.Id], entry)
@@ -58,10 +83,55 @@ func (r *Rules) decodeList() (*list, error) {
 	for _, key := range stored.Awaited {
 		l.awaited[key] = true
 	}
-	return l, err
+	return l, l.decodeVerdicts(stored)
+}
+
+func (l *list) add(entry *catalogv1.ListedTable) {
+	if l.byName[entry.Name] = entry; entry.Id != 0 {
+		l.byID[entry.Id] = entry
+	}
+}
+
+func (l *list) proto() *catalogv1.AllowList {
+	stored := &catalogv1.AllowList{
+		SinceTs: l.since, Ts: l.ts, CommandTs: l.commandTS, TrustedTs: l.trustedTS, OpenTs: l.openTS, ScansUntilTs: l.scansUntilTS,
+		Former: l.former, Origin: l.origin, Awaited: slices.Sorted(maps.Keys(l.awaited)),
+		Tables: slices.SortedFunc(maps.Values(l.byName), func(a, b *catalogv1.ListedTable) int { return strings.Compare(a.Name, b.Name) }),
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.past)) {
+		stored.Past = append(stored.Past, l.past[id]...)
+	}
+	l.encodeVerdicts(stored)
+	return stored
+}
+
+// Encode returns the list as it is stored. If that would be too large, it loses what serves only after lost history, and then its oldest former lists.
+func (r *Rules) Encode() ([]byte, error) {
+	if !r.Narrows() {
+		return r.Forget()
+	}
+	mark, stored := []byte{strictMark}, r.list.proto()
+	if r.isLenient {
+		mark[0] = lenientMark
+	}
+	encoded, err := compress(mark, stored)
+	if err != nil {
+		stored.Tables = slices.DeleteFunc(stored.Tables, func(entry *catalogv1.ListedTable) bool {
+			return (r.permits(entry.Name) || r.excludes(entry.Name)) && !narrowsMore(entry)
+		})
+		encoded, err = compress(mark, stored)
+	}
+	for err != nil && len(stored.Former) > 0 {
+		stored.Former = stored.Former[:len(stored.Former)/2]
+		encoded, err = compress(mark, stored)
+	}
+	return encoded, err
 }
 
 func decompress(encoded []byte, into proto.Message) error {
+	if IsMarked(encoded) {
+		encoded = encoded[1:]
+	}
 	if len(encoded) == 0 {
 		return nil
 	}
@@ -75,18 +145,18 @@ func decompress(encoded []byte, into proto.Message) error {
 // spareCompressor saves a megabyte for each list. A sync.Pool would lose it to a collection, or keep it for another core.
 var spareCompressor atomic.Pointer[flate.Writer]
 
-func compress(stored *catalogv1.AllowList) ([]byte, error) {
+func compress(mark []byte, stored *catalogv1.AllowList) ([]byte, error) {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(stored)
 	if err != nil {
 		return nil, err
 	}
-	var encoded bytes.Buffer
+	encoded := bytes.NewBuffer(slices.Clone(mark))
 	compressor := spareCompressor.Swap(nil)
 	if compressor == nil {
 		compressor, _ = flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
 	}
 	defer spareCompressor.Store(compressor)
-	compressor.Reset(&encoded)
+	compressor.Reset(encoded)
 	_, err = compressor.Write(data)
 	if err = cmp.Or(err, compressor.Close()); encoded.Len() > maxListBytes || len(data) > maxDecodedBytes {
 		return nil, fmt.Errorf("the list of its %d tables is over the limit of %d bytes; admit most of them with --new-tables, "+
@@ -108,8 +178,10 @@ func rewrite(list []byte, edit func(*catalogv1.AllowList)) ([]byte, error) {
 	if err := decompress(list, stored); err != nil {
 		return nil, err
 	}
-	edit(stored)
-	return compress(stored)
+	if edit(stored); IsMarked(list) {
+		return compress(list[:1], stored)
+	}
+	return compress(nil, stored)
 }
 
 // Answers reports whether the rules may be used from ts on. If not, Extend must come first.
@@ -130,8 +202,12 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 	}
 	name := nameOf(table)
 	own := r.list.byName[name]
+	// A tool's next table of that name is another, unless a rule has the name. A truncation changes the id, and no column.
+	if own != nil && isToolsTable(name) && own.Id != table.Id && !r.singlesOut(name) && (!own.Listed || !slices.Equal(columnNames(recorded(own)), columnNames(table))) {
+		own = nil
+	}
 	original := r.list.byName[r.originalOf(name)]
-	if original == nil || own != nil && r.tables().Spells(splitName(name)) {
+	if original == nil || own.GetListed() || own != nil && r.tables().Spells(splitName(name)) {
 		return cmp.Or(own, noEntry)
 	}
 	// A tool's table has its original's terms, whatever an earlier table has left under its name.
@@ -144,14 +220,14 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 	return entry
 }
 
-func union(a, b []tableName) []tableName {
+func union(a, b []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // terms returns a copy of all that an entry says of what is sent.
 func terms(entry *catalogv1.ListedTable) *catalogv1.ListedTable {
 	return &catalogv1.ListedTable{
-		Listed: entry.Listed, Waits: entry.Waits, Hides: slices.Clone(entry.Hides),
+		Listed: entry.Listed, Waits: entry.Waits,
 		ColumnsOf: slices.Clone(entry.ColumnsOf), WhereOf: slices.Clone(entry.WhereOf), Aliases: slices.Clone(entry.Aliases),
 	}
 }
@@ -163,7 +239,7 @@ func (v view) record() *catalogv1.ListedTable {
 	for _, partition := range v.table.GetPartitioning().GetPartitions() {
 		entry.PartitionSteps, previous = append(entry.PartitionSteps, partition.Id-previous), partition.Id
 	}
-	if len(v.leftOut()) > 0 && !v.keysOnly {
+	if len(v.leftOut()) > 0 && !v.keysOnly || entry.Listed && isToolsTable(v.name) {
 		for _, column := range v.table.Columns {
 			entry.Columns = append(entry.Columns, &catalogv1.ListedColumn{Id: column.Id, Name: column.Name})
 		}

@@ -12,10 +12,10 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// The model's store. It knows nothing of the rules: the oracle in model_test.go hears of its writes and moves.
+// The model's store. It knows nothing of the rules: the oracle hears of its writes and moves.
 
 var (
-	modelTables  = []string{"a", "b", "c", "cards", "users", "_a_new", "_users_gho", "_users_del"}
+	modelTables  = []string{"a", "b", "c", "cards", "users", "_a_new", "_users_gho", "_users_del", "_own"}
 	modelColumns = []string{"p", "q", "s", "t"}
 )
 
@@ -103,8 +103,11 @@ type modelStore struct {
 	dropped []*modelTable
 	lastID  int64
 	log     []string
-	// restoredTS is where the last flashback went.
-	restoredTS uint64
+	// The last flashback came at flashbackTS, and went to restoredTS. flashbacks has the times of all.
+	flashbackTS, restoredTS uint64
+	flashbacks              map[uint64]bool
+	// By life: when a table last had a DDL that moves values to other names or tables, or drops it, and when it last lost a column.
+	oddTS, droppedColumnTS map[int64]uint64
 	// movesTenant lets DDLs give that name to another column.
 	movesTenant bool
 }
@@ -123,6 +126,13 @@ func (s *modelStore) newID() int64 {
 func (s *modelStore) find(name string) *modelTable {
 	if i := slices.IndexFunc(s.tables(), func(t *modelTable) bool { return t.fullName() == name }); i >= 0 {
 		return s.tables()[i]
+	}
+	return nil
+}
+
+func (s *modelStore) findLife(ts uint64, life int64) *modelTable {
+	if i := slices.IndexFunc(s.states[ts].tables, func(t *modelTable) bool { return t.life == life }); i >= 0 {
+		return s.states[ts].tables[i]
 	}
 	return nil
 }
@@ -176,9 +186,28 @@ func (s *modelStore) commitAll(what string, tables []*modelTable) {
 		step.Changes = append(step.Changes, &fairfeedv1.TableChange{Before: t.Table})
 	}
 	for _, c := range step.Changes {
+		s.noteKind(what, c, slices.Concat(tables, s.tables()))
+	}
+	for _, c := range step.Changes {
 		what += fmt.Sprintf("; %s > %s", sketchOf(c.Before), sketchOf(c.After))
 	}
 	s.states, s.log = append(s.states, modelState{tables, step}), append(s.log, fmt.Sprint(step.TS, " ", what))
+}
+
+func (s *modelStore) noteKind(what string, c *fairfeedv1.TableChange, tables []*modelTable) {
+	lacks := func(a, b *fairfeedv1.Table) bool {
+		return slices.ContainsFunc(a.Columns, func(column *fairfeedv1.Column) bool { return !hasColumn(b, column, asRestored) })
+	}
+	for _, t := range tables {
+		switch {
+		case t.Table != c.Before && t.Table != c.After:
+		case slices.Contains([]string{"create", "truncate", "repartition", "add partition"}, what), what == "alter" && !lacks(c.Before, c.After):
+		case what == "alter" && !lacks(c.After, c.Before):
+			s.droppedColumnTS[t.life] = s.now() + 1
+		default:
+			s.oddTS[t.life] = s.now() + 1
+		}
+	}
 }
 
 func sketchOf(t *fairfeedv1.Table) (text string) {
@@ -299,7 +328,8 @@ func (s *modelStore) ddl() {
 			s.commit("add partition", nil, a)
 		}
 	case 11:
-		s.restoredTS = uint64(max(int(s.now())-1-s.IntN(6), 1))
+		s.flashbackTS, s.restoredTS = s.now()+1, uint64(max(int(s.now())-1-s.IntN(6), 1))
+		s.flashbacks[s.flashbackTS] = true
 		s.commitAll("flashback", slices.Clone(s.states[s.restoredTS].tables))
 	default:
 		for _, other := range s.tables() {

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -29,44 +28,6 @@ var (
 // firstMovingSeed begins the histories in which the name that conditions test may go to another column.
 const firstMovingSeed = 100_000_000
 
-// The oracle follows values, and not tables. It reads the rules by names alone, and never the list.
-//
-// A value is secret once it has stood where the rules withhold it by name, and for as long as they would still do so there.
-// Its copies are secret too. Only three things make it public:
-//
-//   - SQL copies it into a table whose name was listed or is permitted, or into the shadow table of such a table.
-//     The copy that an online schema change makes of its own table does not count.
-//   - A command prints that the table which has it will newly be sent.
-//   - No rule withholds from a particular table, so that every table is permitted, and it comes from outside the rules.
-//
-// No stream may send a secret value, whenever it reads.
-
-// place is where a value has stood.
-type place struct {
-	table, column string
-	tenant        int64
-	// rule is the kind that withheld it there. copiedTo is set if SQL has since copied it, to a table of that name.
-	rule, copiedTo string
-	// since is when it came there. A command that finds it there withholds it for all its time in that table.
-	since uint64
-}
-
-func (p place) isWithin(other place) bool {
-	isLater := p.since >= other.since
-	p.since = other.since
-	return isLater && p == other
-}
-
-type modelValue struct {
-	places []place
-	// lives has the tables that it has been in, and names their names. movedTS is when it came to the last.
-	names   []string
-	lives   []int64
-	movedTS uint64
-	// tenant is its row's. Another column of that name moves it as another table would.
-	tenant int64
-}
-
 type model struct {
 	modelStore
 	fatalf func(format string, args ...any)
@@ -76,111 +37,27 @@ type model struct {
 	granted      map[string]bool
 	grantedLives map[int64]bool
 
-	spec  Spec
+	// These are by time and value. read has what streams have done since the last command, and answered the tables behind a stop.
+	owed, read map[[2]uint64]bool
+	answered   map[[2]uint64]string
+	// sentLives has the tables that a stream got at observedTS, and hasWaited the names that may wait for an earlier table's sake.
+	sentLives map[int64]bool
+	hasWaited map[string]bool
+	// narrowedTS has by life when a command last printed that it sends less of a table.
+	narrowedTS map[int64]uint64
+
+	spec  modelRules
+	specs []modelRules
 	rules *Rules
-	// The stream is at position. The store has its history from horizon on.
-	position, horizon uint64
-	counts            map[string]int
-	// sent has the times and ids of the tables that streams have sent, since the last change of rules or loss of history.
-	sent map[[2]uint64]bool
+	// The stream is at position, and one that keeps up at observedTS. The store has its history from horizon on.
+	position, observedTS, horizon uint64
+	// seekTS is the time of the last seek, and lostTS of the last command after lost history.
+	seekTS, lostTS uint64
+	counts         map[string]int
 }
 
 func (m *model) failf(format string, args ...any) {
 	m.fatalf("with -first-history %d -histories 1: %s\n%s", m.seed, fmt.Sprintf(format, args...), strings.Join(m.log, "\n"))
-}
-
-func (m *model) follows(name string) (follows bool) {
-	for _, rule := range m.spec.Tables {
-		if names := strings.TrimLeft(rule, "!-"); names == name || names == "*.*" || names == name[:5]+"*" {
-			follows = names == rule
-		}
-	}
-	return follows
-}
-
-// withholds returns the kinds of rules that do so, of the model's few forms.
-func (m *model) withholds(at place) (kinds []string) {
-	if slices.Contains(m.spec.Tables, "!"+at.table) && !m.follows(at.table) {
-		kinds = append(kinds, "table")
-	}
-	for _, rule := range slices.Concat(m.spec.Columns, m.spec.Where) {
-		table, body, isNamed := strings.Cut(rule, ": ")
-		if !isNamed {
-			table, body = at.table, rule
-		}
-		switch items := strings.Split(body, ", "); {
-		case table != at.table:
-		case body == "tenant = 1" && at.tenant != 1:
-			kinds = append(kinds, "where")
-		case slices.Contains(items, "!"+at.column) || slices.Contains(items, "!"+at.column+"*"), items[0] == "id" && !slices.Contains(items, at.column):
-			kinds = append(kinds, "columns")
-		}
-	}
-	return kinds
-}
-
-// needsList reports whether a "!" rule names a table, or a rule for columns or rows misses a table that may be followed.
-func (m *model) needsList() bool {
-	return slices.ContainsFunc(m.spec.Tables, func(tables string) bool {
-		return tables[0] == '!' || tables[0] != '-' && slices.ContainsFunc(slices.Concat(m.spec.Columns, m.spec.Where), func(rule string) bool {
-			table, body, isNamed := strings.Cut(rule, ": ")
-			return isNamed && body != "*" && table != tables
-		})
-	})
-}
-
-func (m *model) isSecret(value int64, ts uint64) bool {
-	return slices.ContainsFunc(m.values[value].places, func(at place) bool {
-		return ts >= at.since && slices.Contains(m.withholds(at), at.rule) && (at.copiedTo == "" || !m.mayTake(at.copiedTo))
-	})
-}
-
-// mark notes where the values stand now.
-func (m *model) mark() { m.markSince(func(*modelValue) uint64 { return m.now() }) }
-
-func (m *model) markSince(since func(*modelValue) uint64) {
-	for _, t := range m.tables() {
-		concerns := m.follows(t.fullName()) || m.needsList()
-		t.cells(func(column string, tenant, value int64) {
-			v := m.values[value]
-			if len(v.lives) == 0 || v.lives[len(v.lives)-1] != t.life {
-				if len(v.lives) > 0 {
-					v.movedTS = m.now()
-				}
-				v.lives = append(v.lives, t.life)
-			}
-			if v.tenant != 0 && v.tenant != tenant {
-				v.movedTS = m.now()
-			}
-			if v.tenant = tenant; !slices.Contains(v.names, t.fullName()) {
-				v.names = append(v.names, t.fullName())
-			}
-			at := place{table: t.fullName(), column: column, tenant: tenant, since: since(v)}
-			for _, at.rule = range m.withholds(at) {
-				if concerns && !slices.ContainsFunc(v.places, at.isWithin) {
-					v.places = append(v.places, at)
-				}
-			}
-		})
-		if m.grantedLives[t.life] = m.grantedLives[t.life] || m.isGranted(t.fullName()); m.grantedLives[t.life] {
-			m.granted[t.fullName()] = true
-		}
-	}
-}
-
-func (m *model) isGranted(name string) bool {
-	isTools := strings.Contains(name, "._")
-	return m.granted[name] || m.follows(name) && !m.needsList() || slices.Contains(m.spec.Tables, name) ||
-		!isTools && (slices.Contains(m.spec.NewTables, name[:5]+"*") || slices.Contains(m.spec.NewTables, name)) ||
-		!isTools && m.follows(name) && slices.Contains(m.spec.NewTables, "*.*") ||
-		slices.ContainsFunc(slices.Concat(m.spec.Columns, m.spec.Where), func(rule string) bool { return strings.HasPrefix(rule, name+":") })
-}
-
-var modelShadows = strings.NewReplacer("_a_new", "a", "_users_gho", "users")
-
-// mayTake reports whether SQL makes a value public by copying it to a table of that name.
-func (m *model) mayTake(name string) bool {
-	return m.isGranted(name) || !m.spec.StopsAtSwaps && m.isGranted(modelShadows.Replace(name))
 }
 
 // fill writes rows, with new values or else with copies of another table's.
@@ -198,10 +75,10 @@ func (m *model) fill(t, source *modelTable, isTools bool) {
 			r.tenant = source.tenantOf(from)
 		}
 		for i, column := range columns {
-			value := new(modelValue)
+			value := &modelValue{movedTS: m.now()}
 			if source != nil && !isPublic {
 				original := m.values[from.values[source.ownColumns()[i%len(source.ownColumns())].Id]]
-				value.places = slices.Clone(original.places)
+				value.places = slices.DeleteFunc(slices.Clone(original.places), func(at place) bool { return at.until != 0 })
 				for i := 0; i < len(value.places) && !isTools; i++ {
 					value.places[i].copiedTo = t.fullName()
 				}
@@ -243,10 +120,10 @@ func (m *model) onlineAlter() {
 		return
 	}
 	onlyAdds := m.IntN(2) == 0
-	mustPass := onlyAdds && !m.spec.StopsAtSwaps && m.position >= m.horizon && m.read(m.now()) == nil &&
-		(m.follows(t.fullName()) || !narrowsMore(m.rules.entryOf(t.Table))) &&
-		m.rules.list.byName[strings.Replace(shadowName, ".", "\x00", 1)] == nil && !m.names(shadowName) && !m.names(t.Database+"."+oldName)
-	m.fill(m.create(t, shadowName), t, !m.names(shadowName) && (m.needsList() || m.follows(t.fullName())))
+	mustPass := onlyAdds && !m.spec.StopsAtSwaps && m.position >= m.horizon && m.readTo(m.now()) == nil &&
+		(m.spec.follows(t.fullName()) || !narrowsMore(m.rules.entryOf(t.Table))) &&
+		!m.names(shadowName) && !m.names(t.Database+"."+oldName)
+	m.fill(m.create(t, shadowName), t, !m.names(shadowName))
 	if shadow := m.find(shadowName).clone(); onlyAdds {
 		shadow.addColumn(fmt.Sprint("n", m.now()))
 		m.commit("alter", nil, shadow)
@@ -255,28 +132,20 @@ func (m *model) onlineAlter() {
 	}
 	old, shadow := m.find(t.fullName()).clone(), m.find(shadowName).clone()
 	old.Name, shadow.Name = oldName, t.Name
-	before := m.tables()
-	if m.commit("swap", nil, old, shadow); !m.needsList() && !m.follows(t.fullName()) {
-		m.admitOutsiders(before)
-	}
+	m.commit("swap", nil, old, shadow)
 	if m.mark(); m.IntN(3) > 0 {
 		m.commit("drop", m.find(old.fullName()))
 	}
 	if mustPass {
-		if m.counts["online schema changes that had to pass"]++; m.read(m.now()) != nil {
-			m.failf("an online schema change stops the stream: %v", m.read(m.now()))
+		if m.counts["online schema changes that had to pass"]++; m.readTo(m.now()) != nil {
+			m.failf("an online schema change stops the stream: %v", m.readTo(m.now()))
 		}
 	}
 }
 
-// names reports whether any rule has a table's full name.
-func (m *model) names(table string) bool {
-	return strings.Contains(fmt.Sprint(m.spec.Tables, m.spec.Columns, m.spec.Where), table)
-}
-
 // play lets the store take a step.
 func (m *model) play() {
-	switch before := m.now(); m.IntN(12) {
+	switch before := m.now(); m.IntN(13) {
 	case 0:
 		if t := m.create(nil, ""); t != nil {
 			m.fill(t, nil, false)
@@ -290,32 +159,59 @@ func (m *model) play() {
 		m.fill(pick(&m.modelStore, m.tables()), pick(&m.modelStore, append(slices.Clip(m.tables()), nil, nil, nil)), false)
 	case 3:
 		m.onlineAlter()
+	case 4:
+		m.clean(pick(&m.modelStore, m.tables()))
 	default:
-		if m.ddl(); m.now() > before && !m.needsList() {
-			m.admitOutsiders(m.states[before].tables)
-		}
-		if m.now() > before && strings.Contains(m.logAt(m.now()), "flashback") { // It undoes the later moves.
+		if m.ddl(); m.flashbackTS > before { // It undoes the later moves, and writes the deleted rows again.
 			for _, v := range m.values {
-				v.movedTS, v.places = m.now(), slices.DeleteFunc(v.places, func(at place) bool { return at.since > m.restoredTS })
+				v.movedTS = m.now()
+				v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted })
 			}
 		}
 		m.mark()
 	}
 }
 
-// admitOutsiders makes public the values that have just come into the rules.
-func (m *model) admitOutsiders(before []*modelTable) {
-	inside := make(map[int64]bool)
-	for _, t := range before {
-		t.cells(func(_ string, _, value int64) { inside[value] = m.follows(t.fullName()) })
+// clean deletes a table's rows.
+func (m *model) clean(t *modelTable) {
+	t.cells(func(_ string, _, value int64) { m.values[value].isDeleted = true })
+	t = t.clone()
+	clear(t.rows)
+	m.commit("delete from "+t.fullName(), nil, t)
+}
+
+// streamAt returns one that begins at ts, or nil if it stops there.
+func (m *model) streamAt(ts uint64) *Stream {
+	stream := NewStream(m.rules, false)
+	if _, err := stream.Alter(ts, m.effects(m.trail(ts, ts)[0](), nil)); err != nil {
+		return nil // readTo meets the error again.
 	}
+	return stream
+}
+
+func (m *model) shownNow() map[int64]bool {
+	stream := m.streamAt(m.now())
+	if stream == nil {
+		return nil
+	}
+	shown := make(map[int64]bool)
 	for _, t := range m.tables() {
-		t.cells(func(_ string, _, value int64) {
-			if !inside[value] && m.follows(t.fullName()) {
-				m.values[value].places = nil
-			}
-		})
+		for _, value := range m.shown(stream, t, schema.PhysicalIDs(t.Table)) {
+			shown[value] = true
+		}
 	}
+	return shown
+}
+
+func (m *model) statusAt(ts uint64) Status {
+	var matched []*fairfeedv1.Table
+	for _, t := range m.states[ts].tables {
+		if m.spec.follows(t.fullName()) {
+			matched = append(matched, t.Table)
+		}
+	}
+	notable := slices.DeleteFunc(slices.Clone(matched), func(t *fairfeedv1.Table) bool { return !m.rules.IsNotable(t) })
+	return m.rules.Status(notable, among(matched))
 }
 
 // shown returns the values of a table that a stream lets through.
@@ -348,45 +244,58 @@ func (m *model) shown(stream *Stream, t *modelTable, ids []int64) (values []int6
 }
 
 // effects returns what a leg makes of a step, as far as rows go.
-func (m *model) effects(step Step) (effects []*fairfeedv1.TableChange) {
-	for _, c := range step.Changes {
+func (m *model) effects(step Step, turned []int64) (effects []*fairfeedv1.TableChange) {
+	changes := slices.Clone(step.Changes)
+	for _, t := range m.states[step.TS].tables {
+		if slices.Contains(turned, t.Id) && !slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool { return c.After.GetId() == t.Id }) {
+			changes = append(changes, &fairfeedv1.TableChange{Before: t.Table, After: t.Table})
+		}
+	}
+	for _, c := range changes {
 		effect := new(fairfeedv1.TableChange)
-		if c.Before != nil && m.follows(c.Before.Database+"."+c.Before.Name) {
+		if c.Before != nil && m.spec.follows(c.Before.Database+"."+c.Before.Name) {
 			effect.Before = c.Before
 		}
-		if c.After != nil && m.follows(c.After.Database+"."+c.After.Name) {
+		if c.After != nil && m.spec.follows(c.After.Database+"."+c.After.Name) {
 			effect.After = c.After
 		}
 		sameID := func(a, b *fairfeedv1.Column) bool { return a.Id == b.Id }
 		effect.Snapshot = effect.After != nil && (effect.Before == nil || c.Replaced ||
 			!slices.Equal(schema.PhysicalIDs(c.Before), schema.PhysicalIDs(c.After)) ||
 			len(c.Before.Columns) == len(c.After.Columns) && !slices.EqualFunc(c.Before.Columns, c.After.Columns, sameID))
-		if m.rules.At(step.TS).Amend(effect); effect.Before != nil || effect.After != nil {
+		if m.rules.RewoundFrom(m.seekTS).At(step.TS).Amend(effect); effect.Before != nil || effect.After != nil {
 			effects = append(effects, effect)
 		}
 	}
 	return effects
 }
 
-// read takes a new stream from the position to ts, or to where it stops. At each timestamp, it
-// looks at all that a snapshot would send. The copy must have that, and none of it may be secret.
-func (m *model) read(to uint64) error {
-	if !m.rules.Answers(m.position) {
-		trail := m.trail(m.position, m.rules.SettledTS())
-		list, err := m.rules.Extend(trail)
-		if fromLess, _ := m.rules.Extend(near(trail, m.rules)); !slices.Equal(fromLess, list) {
-			m.failf("it extends the list differently with only the tables in reach")
-		}
-		m.store(m.spec, list, err)
+// reach has the list answer from ts on.
+func (m *model) reach(ts uint64) {
+	if m.rules.Answers(ts) {
+		return
 	}
-	stream, copied := NewStream(m.rules, false), make(map[int64]bool)
+	trail := m.trail(ts, m.rules.SettledTS())
+	list := must(must(m.rules.Extend(trail)).Encode())
+	if fromLess := must(must(m.rules.Extend(near(trail, m.rules))).Encode()); !slices.Equal(fromLess, list) {
+		m.failf("it extends the list differently with only the tables in reach")
+	}
+	m.store(m.spec.Spec, list)
+}
+
+// readTo takes a new stream from the position to a time, or to where it stops. At each timestamp, it
+// looks at all that a snapshot would send. The copy must have that.
+func (m *model) readTo(to uint64) error {
+	m.reach(m.position)
+	stream, skipped, copied := NewStream(m.rules, false), m.rules.Status(nil, nil).Skipped, make(map[int64]bool)
+	turns := m.rules.Turns(m.position, to)
 	for step := range m.trail(m.position, to)[:to-m.position+1].Steps() {
 		if step.TS > m.position {
 			if err := m.rules.Check(step); err != nil {
 				return err
 			}
 		}
-		visible, err := stream.Alter(step.TS, m.effects(step))
+		visible, err := stream.Alter(step.TS, m.effects(step, turns[step.TS]))
 		if err != nil && strings.Contains(err.Error(), noColumns) && m.movesTenant { // Only there can a flashback rename them all.
 			return err
 		} else if err != nil {
@@ -398,14 +307,17 @@ func (m *model) read(to uint64) error {
 				m.checkDrop(step, c.Before)
 			}
 		}
-		isWrite := len(step.Changes) == 0 || strings.Contains(m.logAt(step.TS), "flashback")
+		stored := make(map[int64]bool)
+		for _, t := range m.states[step.TS-1].tables {
+			t.cells(func(_ string, _, value int64) { stored[value] = true })
+		}
 		for _, t := range m.states[step.TS].tables {
-			m.checkRepeats(step.TS, t, stream.Shows(schema.PhysicalIDs(t.Table)[0]))
-			for _, value := range m.shown(stream, t, schema.PhysicalIDs(t.Table)) {
-				if m.counts["values read"]++; m.isSecret(value, step.TS) {
-					m.failf("at %d, %s sends a secret of %v", step.TS, t.fullName(), m.values[value].places)
-				}
-				if copied[value] = copied[value] || isWrite || scanned[t.Id]; !copied[value] {
+			shown := m.shown(stream, t, schema.PhysicalIDs(t.Table))
+			m.checkRead(step.TS, t, shown, skipped)
+			// The catalog has a command's own generation scan what that newly sends.
+			isScanned := scanned[t.Id] || step.TS > m.seekTS && slices.Contains(turns[step.TS], t.Id)
+			for _, value := range shown {
+				if copied[value] = copied[value] || !stored[value] || isScanned || m.flashbacks[step.TS]; !copied[value] {
 					m.failf("at %d, the copy lacks a value of %s", step.TS, t.fullName())
 				}
 			}
@@ -415,82 +327,32 @@ func (m *model) read(to uint64) error {
 	return nil
 }
 
-// checkRepeats fails if a replay under the same rules lacks a table that was sent then, and the status does not say so.
-func (m *model) checkRepeats(ts uint64, t *modelTable, isSent bool) {
-	at := [2]uint64{ts, uint64(t.Id)}
-	if m.sent[at] {
-		if m.counts["tables replayed"]++; !isSent {
-			if m.counts["tables that a replay lacked"]++; m.rules.Status(nil, nil).Skipped[t.fullName()] <= ts {
-				m.failf("at %d, a replay lacks %s in silence", ts, t.fullName())
-			}
-		}
-	}
-	m.sent[at] = m.sent[at] || isSent
-}
-
-func (m *model) logAt(ts uint64) string {
-	return m.log[slices.IndexFunc(m.log, func(line string) bool { return strings.HasPrefix(line, fmt.Sprint(ts, " ")) })]
-}
-
 // checkDrop fails if a stream has dropped a table for being renamed, unless another has taken its name.
 func (m *model) checkDrop(step Step, dropped *fairfeedv1.Table) {
 	stays := func(c *fairfeedv1.TableChange) bool { return c.Before.GetId() == dropped.Id && c.After != nil }
 	replaces := func(c *fairfeedv1.TableChange) bool {
 		return c.After != nil && c.Before.GetId() != dropped.Id && nameOf(c.After) == nameOf(dropped)
 	}
-	isToolsSwap := dropped.Name[0] == '_' && len(step.Changes) > 1
+	isToolsSwap := isModelTools("."+dropped.Name) && len(step.Changes) > 1
 	if !m.spec.DropsRenamed && !isToolsSwap && slices.ContainsFunc(step.Changes, stays) && !slices.ContainsFunc(step.Changes, replaces) {
 		m.failf("at %d, the copy loses %s", step.TS, dropped.Name)
 	}
 }
 
-// checkNoneIsMissed fails if a table that the rules match is neither sent nor in the status.
-func (m *model) checkNoneIsMissed() {
-	var matched []*fairfeedv1.Table
-	for _, t := range m.tables() {
-		if m.follows(t.fullName()) {
-			matched = append(matched, t.Table)
-		}
-	}
-	sent, _ := NewStream(m.rules, false).Alter(m.now(), m.effects(m.trail(m.now(), m.now())[0]()))
-	notable := slices.DeleteFunc(slices.Clone(matched), func(t *fairfeedv1.Table) bool { return !m.rules.At(m.now()).IsNotable(t) })
-	status := m.rules.At(m.now()).Status(notable, among(matched))
-	if m.counts["tables that waited"] += len(status.Waiting); len(sent)+len(status.Waiting)+len(status.Shadows) != len(matched) {
-		m.failf("of %d tables, %d are sent, and the status has %v", len(matched), len(sent), status)
-	}
-	if slices.ContainsFunc(status.Shadows, func(name string) bool { return !strings.Contains(name, "._") }) ||
-		!m.needsList() && !m.movesTenant && len(sent) < len(matched) {
-		m.failf("it does not send %v", status)
-	}
-}
-
-func (m *model) store(spec Spec, list []byte, err error) {
-	if spec.List = list; err == nil {
-		m.spec = spec
-		m.rules, err = Parse(spec)
-	}
-	if err != nil {
-		m.failf("%v", err)
-	}
+func (m *model) store(spec Spec, list []byte) {
+	spec.List = list
+	m.spec.Spec, m.rules = spec, must(Parse(spec))
 	clear(m.rules.list.awaited) // The model misspells nothing.
 }
 
 // command is a create if there are no rules yet, and a seek to from if it gives none.
 func (m *model) command(given Spec, from uint64) error {
-	spec, command, rules := m.spec, Command{Former: m.rules, Given: given}, m.rules
-	isSeek := len(given.Tables)+len(given.Columns)+len(given.Where)+len(given.NewTables) == 0
-	if !isSeek {
-		spec.Tables, spec.NewTables = filter.Append(spec.Tables, given.Tables), filter.Append(spec.NewTables, given.NewTables)
-		for rules, more := range map[*[]string][]string{&spec.Columns: given.Columns, &spec.Where: given.Where} {
-			if len(more) > 0 {
-				*rules = Merge(*rules, more)
-			}
-		}
-		command.Given.Columns, command.Given.Where = Merge(nil, given.Columns), Merge(nil, given.Where)
-		rules, _ = Parse(spec)
+	if m.IntN(8) > 0 || m.spec.ts == m.now() { // A commit seldom has a command's very timestamp.
+		m.commitAll("tick", m.tables())
 	}
-	start := from
+	start, command := from, Command{Given: given, HorizonTS: m.horizon}
 	if m.rules != nil {
+		m.observe()
 		command.CheckedTS = max(m.rules.SettledTS(), m.position)
 	}
 	for _, ts := range []uint64{m.position, command.CheckedTS} {
@@ -498,27 +360,62 @@ func (m *model) command(given Spec, from uint64) error {
 			start = min(start, ts)
 		}
 	}
+	if m.rules != nil {
+		m.reach(start)
+	}
+	spec, rules := m.spec.Spec, m.rules
+	isSeek := len(given.Tables)+len(given.Columns)+len(given.Where)+len(given.NewTables) == 0
+	if command.Former = m.rules; !isSeek {
+		spec.Tables, spec.NewTables = filter.Append(spec.Tables, given.Tables), filter.Append(spec.NewTables, given.NewTables)
+		if len(given.Columns) > 0 {
+			spec.Columns = Merge(spec.Columns, given.Columns)
+		}
+		if len(given.Where) > 0 {
+			spec.Where = Merge(spec.Where, given.Where)
+		}
+		command.Given.Columns, command.Given.Where = Merge(nil, given.Columns), Merge(nil, given.Where)
+		if err := filter.CheckOrder(spec.Tables, m.spec.Tables); err != nil {
+			return err
+		}
+		rules = must(Propose(spec))
+	}
 	resolved, err := rules.Resolve(m.trail(start, m.now()), command)
 	if fromLess, other := rules.Resolve(near(m.trail(start, m.now()), rules, cmp.Or(m.rules, rules)), command); fmt.Sprint(fromLess, other) != fmt.Sprint(resolved, err) {
 		m.failf("with only the tables in reach, %q gives %v (%v), and not %v (%v)", given.Tables, fromLess, other, resolved, err)
 	}
-	m.log = append(m.log, fmt.Sprintf("   from %d to %d, command %q %q %q %q: %q %q %v",
-		m.position, from, given.Tables, given.Columns, given.Where, given.NewTables, resolved.NewlySent, resolved.NewlyWaiting, err))
+	m.log = append(m.log, fmt.Sprintf("   from %d to %d, command %q %q %q %q: %q %q %q %v",
+		m.position, from, given.Tables, given.Columns, given.Where, given.NewTables, resolved.NewlySent, resolved.NewlyWaiting, resolved.LeftOut, err))
 	if err != nil {
 		return err
 	}
 	if isSeek && !resolved.HistoryLost && len(resolved.NewlySent) > 0 {
 		m.failf("a seek sends more")
 	}
-	if m.store(spec, resolved.List, nil); !isSeek || resolved.HistoryLost {
-		m.sent = make(map[[2]uint64]bool)
+	former := m.spec
+	m.store(spec, resolved.List)
+	m.spec.ts, m.read = m.now(), make(map[[2]uint64]bool)
+	m.specs = append(m.specs, m.spec)
+	for _, line := range resolved.LeftOut {
+		if t := m.find(printedName(line)); t != nil && strings.Contains(line, ": the ") {
+			m.narrowedTS[t.life] = m.now()
+		}
 	}
-	if command.Former != nil && !resolved.HistoryLost {
+	if isSeek {
+		m.seekTS = m.now()
+	}
+	m.publish(resolved, m.position, from)
+	m.markAfter(former)
+	m.markPast(former)
+	if command.Former != nil && start <= command.CheckedTS {
 		m.checkOnlyNamedAreSent(given, resolved)
+		m.checkCommand(given)
+	} else if command.Former != nil {
+		m.lostTS, m.horizon = m.now(), start // No list answers for an earlier time.
+		clear(m.sentLives)
+		clear(m.owed)
 	}
-	m.position, m.counts["commands"] = from, m.counts["commands"]+1
-	m.publish(resolved)
-	m.markSince(func(v *modelValue) uint64 { return v.movedTS })
+	m.position, m.observedTS, m.counts["commands"] = from, m.now(), m.counts["commands"]+1
+	m.checkPresent(m.now())
 	return nil
 }
 
@@ -546,75 +443,15 @@ func near(trail Trail, all ...*Rules) Trail {
 	return append(TrailOf(first), trail[1:]...)
 }
 
-// checkOnlyNamedAreSent fails if a change of tables alone prints one that it does not match, since printing excuses a table.
-func (m *model) checkOnlyNamedAreSent(given Spec, resolved Resolution) {
-	if len(given.Columns)+len(given.Where) > 0 || !m.needsList() {
-		return
-	}
-	for _, line := range resolved.NewlySent {
-		name, rules := printedName(line), slices.Concat(given.Tables, given.NewTables)
-		if !slices.Contains(rules, name) && !slices.Contains(rules, name[:5]+"*") && (!m.follows(name) || !slices.Contains(rules, "*.*")) {
-			m.failf("it does not name %s", line)
-		}
-	}
-}
-
-func printedName(line string) string {
-	return strings.FieldsFunc(line, func(r rune) bool { return r == ':' || r == ' ' })[0]
-}
-
-// publish makes public what a command has printed: the values that those tables send, and those that they have lost.
-func (m *model) publish(resolved Resolution) {
-	stream := NewStream(m.rules, false)
-	_, _ = stream.Alter(m.now(), m.effects(m.trail(m.now(), m.now())[0]())) // read meets any error again.
-	for _, line := range resolved.NewlySent {
-		name := printedName(line)
-		t := m.find(name)
-		if strings.HasSuffix(line, "in its last changes") { // No stream shows it now, and only rows are printed so.
-			for _, v := range m.values {
-				v.places = slices.DeleteFunc(v.places, func(at place) bool {
-					return slices.Contains(v.names, name) && at.table != name && at.rule == "where"
-				})
-			}
-			continue
-		}
-		if strings.HasSuffix(line, "that is sent") { // Just the values in the printed columns may enter such a table.
-			printed := strings.Split(line[strings.Index(line, "(")+1:strings.Index(line, ")")], ", ")
-			t.cells(func(column string, _, value int64) {
-				m.values[value].places = slices.DeleteFunc(m.values[value].places, func(at place) bool {
-					return at.rule == "columns" && slices.Contains(printed, column) || at.rule != "columns" && at.table != name
-				})
-			})
-			continue
-		}
-		m.grantedLives[t.life] = true
-		withheld := make(map[int64]bool)
-		for _, other := range m.tables() {
-			other.cells(func(_ string, _, value int64) {
-				withheld[value] = other == t || !slices.Contains(m.values[value].lives, t.life)
-			})
-		}
-		for _, value := range m.shown(stream, t, schema.PhysicalIDs(t.Table)) {
-			delete(withheld, value)
-		}
-		for value, v := range m.values {
-			if slices.Contains(v.lives, t.life) && !withheld[int64(value)] {
-				v.places = nil
-			} else if slices.Contains(v.lives, t.life) { // Only its columns and rows are still withheld.
-				v.places = slices.DeleteFunc(v.places, func(at place) bool { return at.rule == "table" })
-			}
-		}
-	}
-	for _, v := range m.values { // A later rule of that kind is another.
-		v.places = slices.DeleteFunc(v.places, func(at place) bool { return !slices.Contains(m.withholds(at), at.rule) })
-	}
-}
-
 func (m *model) drawRules() (given Spec) {
 	s := &m.modelStore
 	table := pick(s, m.tables())
 	name, column := table.fullName(), pick(s, table.ownColumns()).Name
-	switch m.IntN(12) {
+	switch m.IntN(14) {
+	case 12:
+		given.Tables = []string{pick(s, []string{"!shop.c*", "!shop._*", "-shop.c*"})}
+	case 13:
+		given.Where = []string{""}
 	case 0:
 		given.Tables = []string{"!" + name}
 	case 1:
@@ -643,7 +480,7 @@ func (m *model) drawRules() (given Spec) {
 
 var (
 	advisedTable  = regexp.MustCompile(`--(add|remove)-table '([^']+)'`)
-	advisedColumn = regexp.MustCompile(`^table "(\w+)"."(\w+)": (?:its column "(\w+)"|it has every column)`)
+	advisedColumn = regexp.MustCompile(`(?m)^table "(\w+)"."(\w+)": (?:its column "(\w+)"|it has every column|it has the name)`)
 )
 
 const noColumns = "--columns leaves it none"
@@ -666,7 +503,16 @@ func (m *model) mend(problem error) {
 		} else if advice := advisedColumn.FindStringSubmatch(problem.Error()); advice != nil && advice[3] == "" {
 			given.Tables = append(given.Tables, advice[1]+"."+advice[2])
 		} else if advice != nil {
-			given.Columns = Merge(m.spec.Columns, []string{"!" + advice[3] + "*"})
+			for _, advice := range advisedColumn.FindAllStringSubmatch(problem.Error(), -1) {
+				name, answer := advice[1]+"."+advice[2], "!"+advice[3]+"*"
+				if m.spec.follows(name) && !isModelTools(name) && m.IntN(2) == 0 {
+					answer = name + ": id, tenant, " + advice[3]
+				}
+				if len(given.Columns) == 0 {
+					given.Columns = m.spec.Columns
+				}
+				given.Columns = append(slices.Clip(given.Columns), answer)
+			}
 		} else {
 			m.failf("it names no remedy: %v", problem)
 		}
@@ -696,12 +542,13 @@ func (m *model) run() {
 		}
 		given.Where = Merge(nil, append(given.Where, more.Where...))
 	}
-	m.spec = Spec{StopsAtSwaps: m.IntN(4) == 0, DropsRenamed: m.IntN(6) == 0}
+	m.spec.Spec = Spec{StopsAtSwaps: m.IntN(4) == 0, DropsRenamed: m.IntN(6) == 0}
 	m.rules, m.position, m.horizon = nil, m.now(), 1
 	for err := m.command(given, m.now()-m.Uint64N(3)); err != nil; err = m.command(given, m.now()) {
 		advice := advisedColumn.FindStringSubmatch(err.Error())
 		if advice == nil {
 			given.Columns, given.Where = nil, nil
+			given.Tables = filter.Append(given.Tables, slices.DeleteFunc(slices.Clone(given.Tables), func(rule string) bool { return rule[0] != '!' }))
 			continue
 		}
 		given.Tables = append(given.Tables, advice[1]+"."+advice[2])
@@ -711,6 +558,7 @@ func (m *model) run() {
 		switch kind := m.IntN(40); {
 		case kind < 22:
 			m.play()
+			m.observe()
 		case kind == 22 && m.IntN(2) == 0:
 			m.horizon, m.log = m.now(), append(m.log, "   collect")
 		case kind < 26 || isLost:
@@ -723,11 +571,9 @@ func (m *model) run() {
 			m.position = m.horizon + m.Uint64N(m.position-m.horizon+1)
 			m.log = append(m.log, fmt.Sprint("   back to ", m.position))
 		default:
-			if err := m.read(m.now() - m.Uint64N(min(m.now()-m.position+1, 2))); err != nil {
+			if err := m.readTo(m.now() - m.Uint64N(min(m.now()-m.position+1, 2))); err != nil {
 				m.log, m.counts["stops"] = append(m.log, fmt.Sprint("   stop at ", m.position, ": ", err)), m.counts["stops"]+1
 				m.mend(err)
-			} else if m.position == m.now() {
-				m.checkNoneIsMissed()
 			}
 		}
 	}
@@ -736,6 +582,9 @@ func (m *model) run() {
 
 func playHistory(seed uint64, counts map[string]int, fatalf func(string, ...any)) {
 	m := &model{fatalf: fatalf, seed: seed, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
+	m.owed, m.answered = make(map[[2]uint64]bool), make(map[[2]uint64]string)
+	m.sentLives, m.hasWaited, m.narrowedTS = make(map[int64]bool), make(map[string]bool), make(map[int64]uint64)
+	m.oddTS, m.droppedColumnTS, m.flashbacks = make(map[int64]uint64), make(map[int64]uint64), make(map[uint64]bool)
 	m.Rand, m.movesTenant = rand.New(rand.NewPCG(seed, 59)), seed >= firstMovingSeed
 	m.run()
 }
@@ -775,23 +624,6 @@ func TestAConditionThatMovesLeaksNothing(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		playHistory(firstMovingSeed+seed, make(map[string]int), t.Fatalf)
-	}
-}
-
-func TestASeekKeepsALeftoverTableThatWasSent(t *testing.T) {
-	for _, seed := range []uint64{155079, 158007} {
-		var wrong error
-		var history sync.WaitGroup
-		history.Go(func() {
-			playHistory(firstMovingSeed+seed, make(map[string]int), func(format string, args ...any) {
-				wrong = fmt.Errorf(format, args...)
-				runtime.Goexit()
-			})
-		})
-		if history.Wait(); wrong != nil && !strings.Contains(wrong.Error(), "a replay lacks shop._cards_del") {
-			t.Fatal(wrong)
-		}
-		testtool.KnownIssue(t, "leftover-table-waits-after-a-seek", wrong)
 	}
 }
 

@@ -44,7 +44,7 @@ func isToolsTable(name tableName) bool {
 
 // originalOf returns the table for which a tool would use that name, or "". A name that a rule has is no tool's.
 func (r *Rules) originalOf(name tableName) tableName {
-	if !isToolsTable(name) || r.excludes(name) || len(r.plain[name]) > 0 {
+	if !isToolsTable(name) || r.excludesByName(name) || len(r.plain[name]) > 0 {
 		return ""
 	}
 	return findOriginal(name, func(original tableName) bool {

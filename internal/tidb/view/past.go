@@ -1,193 +1,371 @@
 package view
 
 import (
+	"cmp"
+	"maps"
+	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// A command sees the tables as they are now, so its names say nothing of a table or a column that has since gone.
-// A replay may send such values only if the rules of their own time did. Where those are forgotten, it leaves them out.
+// Rules apply forwards. What is sent of a table at some time is what the list of that time allowed, less what later commands
+// have newly withheld of that table, under whichever name it had until then. So a narrowing counts from the position, and
+// a widening from the command. No list answers for the time behind a stop, so there the answer counts from the stop.
 
-// The bounds of the former rules that one list keeps.
+// The ends of some lines of a Resolution, and the beginning of some of a Status.
 const (
-	maxFormerRules = 32
-	maxFormerBytes = 256 << 10
+	lastChanges  = ": its last changes"
+	sinceTheStop = ", and its changes since the stop"
+	someRows     = "some rows of "
 )
 
-// skipped is why a past version waits, if statuses must name it.
-const skipped = "a replay cannot vouch for its rows"
-
-// earlier has former rules, latest first.
-type earlier []formerRules
-
-type formerRules struct {
-	stored *catalogv1.FormerRules
-	parse  func() (*Rules, error)
+// fate is what a command does to a version, through all that has become of it.
+type fate struct {
+	// The command newly excludes it, leaves out the columns in hidden, and sets the conditions in tests.
+	isExcluded bool
+	hidden     map[string]bool
+	tests      []*rule
+	// heir, unless it has no table, is the one that has its rows or its place, and is allowed. names has its columns' names there.
+	// keepsRows says that no DDL has taken any of its rows on the way.
+	heir      view
+	names     map[string]string
+	keepsRows bool
 }
 
-func earlierOf(all ...*catalogv1.FormerRules) (e earlier) {
-	for _, f := range all {
-		spec := Spec{Tables: f.Tables, Columns: f.Columns, Where: f.Where, NewTables: f.NewTables, List: f.List, Lineage: f.Lineage}
-		e = append(e, formerRules{f, sync.OnceValues(func() (*Rules, error) { return Parse(spec) })})
+// byName returns a table under just the rules of its name.
+func (r *Rules) byName(table *fairfeedv1.Table) view {
+	return r.narrow(view{table: table, name: nameOf(table), entry: noEntry, keysOnly: r.spec.KeysOnly}, r.named(nameOf(table)))
+}
+
+// narrows reports whether the command has any rule that may withhold what the former ones did not.
+func (s *resolver) narrows() bool {
+	a, b := s.rules.spec, s.Former.spec
+	// Rules that only come after the former ones take nothing from those.
+	added := a.Tables
+	if len(a.Tables) >= len(b.Tables) && slices.Equal(a.Tables[:len(b.Tables)], b.Tables) {
+		added = a.Tables[len(b.Tables):]
 	}
-	return e
+	return len(filter.Barred(added)) > 0 || !slices.Equal(a.Columns, b.Columns) || !within(a.Where, b.Where)
 }
 
-// at returns the rules that answered for ts, or nil.
-func (e earlier) at(ts uint64) *Rules {
-	for _, f := range e {
-		if f.stored.SinceTs > ts {
-			continue
-		}
-		if rules, err := f.parse(); err == nil {
-			return rules.migrating(ts).At(ts)
-		}
-		break
+// carrier returns the version that goes on with v's rows, or nil.
+func (v *version) carrier() *version {
+	if v.replacement != nil && (v.next == nil || leftover.MatchString(nameOf(v.next.table))) {
+		return v.replacement
 	}
-	return nil
+	return v.next
 }
 
-// before returns the latest of those that answer for some time before ts, as far as they fit.
-func (e earlier) before(ts uint64, bytes int) (kept []*catalogv1.FormerRules) {
-	for _, f := range e {
-		if f.stored.SinceTs >= ts {
-			continue
-		}
-		if bytes -= proto.Size(f.stored); bytes < 0 || len(kept) == maxFormerRules {
-			break
-		}
-		kept = append(kept, f.stored)
-	}
-	return kept
-}
-
-// OwnList returns the list without its former rules, which only commands and Extend need.
-func (r *Rules) OwnList() []byte {
-	if len(r.list.former) == 0 {
-		return r.spec.List
-	}
-	list, _ := rewrite(r.spec.List, func(stored *catalogv1.AllowList) { stored.Former = nil }) // It has been decoded, and only shrinks.
-	return list
-}
-
-// beforeCreate lets rules that admit every new table admit every old one too.
-func (r *Rules) beforeCreate() earlier {
-	if r.withholds {
+// shadowBefore returns the first version of the shadow table that has replaced v, or nil. That had v's names for v's columns.
+func (v *version) shadowBefore() *version {
+	if v.replacement == nil || v.replacement.previous == nil || isToolsTable(nameOf(v.table)) {
 		return nil
 	}
-	return earlierOf(&catalogv1.FormerRules{Tables: filter.EveryTable})
-}
-
-// keptRules returns the former rules and theirs, unless what those sent may be unsafe now.
-func (s *resolver) keptRules() earlier {
-	r, former := s.rules.spec, s.Former.spec
-	withholdsMore := !s.Former.withholds || !within(filter.Withheld(r.Tables), filter.Withheld(former.Tables)) ||
-		!within(r.Columns, former.Columns) || !within(r.Where, former.Where)
-	// A lineage has not kept which of its dropped tables it held back.
-	if s.start > s.CheckedTS || s.rules.withholds && (withholdsMore || s.Former.list.lineage != nil) {
+	first := v.replacement.previous
+	if !isToolsTable(nameOf(first.table)) {
 		return nil
 	}
-	latest := &catalogv1.FormerRules{
-		SinceTs: s.Former.list.since, Tables: former.Tables, Columns: former.Columns, Where: former.Where, NewTables: former.NewTables,
-		List: s.Former.OwnList(), Lineage: former.Lineage,
+	for first.previous != nil && nameOf(first.previous.table) == nameOf(first.table) {
+		first = first.previous
 	}
-	return append(earlierOf(latest), earlierOf(s.Former.list.former...)...)
+	return first
 }
 
-// then returns the rules that answered for a version in its own time, or nil, and what they said of it.
-func (s *resolver) then(v *version) (*Rules, view) {
-	switch rules := s.earlier.at(v.until - 1); {
-	case s.HistoryLost:
-	case v.isKnown:
-		return s.Former, s.Former.under(v.table, v.entry)
-	case rules != nil:
-		return rules, rules.of(v.table)
+func (s *resolver) fateOf(v *version) *fate {
+	if v.fate != nil {
+		return v.fate
 	}
-	return nil, view{}
+	f, is := &fate{hidden: make(map[string]bool), names: make(map[string]string)}, s.rules.byName(v.table)
+	if v.until == 0 {
+		if is = s.rules.At(s.end).of(v.table); is.verdict().table == tableAllowed {
+			f.heir, f.keepsRows = is, true
+		}
+		for _, name := range columnNames(v.table) {
+			f.names[name] = name
+		}
+	} else {
+		v.fate = f
+		s.inheritFate(v, f)
+	}
+	f.isExcluded = f.isExcluded || s.rules.excludes(is.name) && !s.Former.bars(is.name) || s.rules.excludesByName(is.name) && !s.Former.excludesByName(is.name)
+	if f.addNew(s.Former.byName(v.table), s.rules.byName(v.table)); narrowsMore(is.entry) || is.shadowOf != "" {
+		f.addNew(s.Former.under(v.table, is.entry), is)
+	}
+	return f
 }
 
-// settle decides what a replay sends of a version that has ended. The later versions must have been settled.
-func (s *resolver) settle(v *version) {
-	r, name := s.rules, nameOf(v.table)
-	if !r.Narrows() {
-		return
+// addNew adds what one view of a table withholds, and an earlier one did not.
+func (f *fate) addNew(was, is view) {
+	before := was.leftOut()
+	for name := range is.leftOut() {
+		// A list of columns has the names that they have now.
+		last := f.names[name]
+		isListed := last != "" && last != name && is.keeps(last) && !is.excludes(name)
+		f.hidden[name] = f.hidden[name] || before[name] == "" && !isListed || is.excludes(name) && !was.excludes(name)
 	}
-	then, was := s.then(v)
-	v.entry = terms(v.entry)
-	v.entry.Listed, v.entry.Waits, v.entry.Hides = !isToolsTable(name), "", nil
-	if was.sent {
-		r.pass(r.under(v.table, was.entry), v.table, v.entry, asAltered)
+	for _, test := range only(is.rules, (*rule).picksRows) {
+		if !slices.Contains(was.conditions(), test.body) && !slices.Contains(view{rules: f.tests}.conditions(), test.body) {
+			f.tests = append(f.tests, test)
+		}
 	}
-	// hidden has the columns whose values may since have come to one that is withheld.
-	hidden := make(map[string]bool)
-	passBack := func(successor *version, how pairing) {
-		later := r.under(successor.table, successor.entry)
-		r.pass(later, v.table, v.entry, how)
-		leftOut := later.leftOut()
+}
+
+// inheritFate gives f what the command does to the versions that have v's values, or its place.
+func (s *resolver) inheritFate(v *version, f *fate) {
+	hide := func(later *version, how pairing) {
 		for origin, column := range origins(v.table, later.table, how) {
-			hidden[origin.Name] = hidden[origin.Name] || leftOut[strings.ToLower(column.Name)] != ""
-		}
-		// SQL may have copied a column to one that was withheld only later, and then dropped the first.
-		if was.sent && len(then.under(later.table, was.entry).revealedColumns(later)) > 0 {
-			for _, column := range v.table.Columns {
-				hidden[column.Name] = hidden[column.Name] || !hasColumn(later.table, column, how)
+			if s.fateOf(later).hidden[strings.ToLower(column.Name)] {
+				f.hidden[strings.ToLower(origin.Name)] = true
 			}
 		}
 	}
+	narrow := func(later *version, how pairing) {
+		hide(later, how)
+		for _, test := range s.fateOf(later).tests {
+			if test = test.before(later.table, v.table, how); !hasTests(f.tests, []*rule{test}) {
+				f.tests = append(f.tests, test)
+			}
+		}
+	}
+	follow := func(later *version, how pairing) {
+		theirs := s.fateOf(later)
+		narrow(later, how)
+		if f.heir.table != nil || theirs.heir.table == nil {
+			return
+		}
+		f.heir, f.keepsRows = theirs.heir, theirs.keepsRows && within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(later.table))
+		for origin, column := range origins(v.table, later.table, how) {
+			if sameName(origin, column) || later == v.next && sameID(origin, column) || origin.Position == column.Position {
+				f.names[strings.ToLower(origin.Name)] = theirs.names[strings.ToLower(column.Name)]
+			}
+		}
+	}
+	if next := v.next; next != nil && (next == v.carrier() || !s.isMereLeftover(next)) {
+		f.isExcluded = s.fateOf(next).isExcluded
+		if follow(next, asAltered); next.isRestored {
+			hide(next, asRestored)
+		}
+	} else if next != nil {
+		narrow(next, asAltered)
+	}
 	if v.replacement != nil {
-		passBack(v.replacement, asCopied)
-	}
-	how := asAltered
-	if v.next != nil {
-		if passBack(v.next, how); v.next.isRestored {
-			how = asRestored
-			passBack(v.next, how)
-		}
-		v.endsExcluded = v.next.endsExcluded || r.excludes(nameOf(v.next.table))
-		v.testsOthers = v.next.testsOthers || r.under(v.next.table, v.next.entry).testsOthersIn(v.table)
-	}
-
-	is, remains := r.under(v.table, v.entry), s.remains(v, was.sent)
-	leftOut, leftOutThen := is.leftOut(), was.leftOut()
-	for _, column := range v.table.Columns {
-		lower := strings.ToLower(column.Name)
-		isVouched := was.sent && leftOutThen[lower] == "" || remains && hasColumn(v.next.table, column, how)
-		if !is.keysOnly && leftOut[lower] == "" && (!isVouched || hidden[column.Name]) {
-			v.entry.Hides = append(v.entry.Hides, lower)
-		}
-	}
-	_, err := is.narrowed()
-	hasMoreRows := was.sent && !remains && !within(was.conditions(), is.conditions())
-	mayPickOthers := v.testsOthers && (!was.sent || !slices.Equal(was.conditions(), is.conditions())) || hasMoreRows && !v.isKnown && r.withholds
-	switch {
-	case !is.sent, !was.sent && !remains, v.endsExcluded, mayPickOthers, err != nil && len(v.entry.Hides)+len(v.entry.Aliases) > 0:
-		v.entry.Waits, v.entry.Hides = "it was not sent at the time", nil
-		if r.tables().Matches(splitName(name)) && (was.sent || was.entry.GetWaits() == skipped || !v.isKnown && !isToolsTable(name)) {
-			v.entry.Waits = skipped
-		}
-	case hasMoreRows && v.isKnown: // The former condition may not suit the table, so the new one must hold here too.
-		s.NewlySent = append(s.NewlySent, spell(name)+": "+is.reveals(was)+", in its last changes")
+		f.isExcluded = f.isExcluded || s.fateOf(v.replacement).isExcluded
+		hide(v.replacement, asCopied)
+		follow(cmp.Or(v.shadowBefore(), v.replacement), asCopied)
 	}
 }
 
-// remains reports whether a version's next one is sent, and so vouches for its rows and for the columns that both have.
-func (s *resolver) remains(v *version, wasSent bool) bool {
-	if v.next == nil || !s.rules.under(v.next.table, v.next.entry).sent {
+// isMereLeftover reports whether a table only ever has the name of a tool's leftover. A pattern that excludes that says nothing of its original.
+func (s *resolver) isMereLeftover(v *version) bool {
+	for ; v != nil; v = v.next {
+		if name := nameOf(v.table); !leftover.MatchString(name) || s.rules.excludesByName(name) || s.rules.singlesOut(name) {
+			return false
+		}
+	}
+	return true
+}
+
+// before returns a condition on a later table as it holds for an earlier one. A row has the default of a column that is added later.
+func (r *rule) before(later, earlier *fairfeedv1.Table, how pairing) *rule {
+	test := &rule{text: r.text, body: r.body, where: r.where, columns: make(map[string]*fairfeedv1.Column)}
+	for _, name := range r.where.Columns() {
+		column, own := r.column(name, later), columnNamed(name, earlier)
+		var sources []*fairfeedv1.Column
+		isAnothers := own == nil
+		for origin, became := range origins(earlier, later, how) {
+			if isAnothers = isAnothers || origin == own; became == column {
+				sources = append(sources, origin)
+			}
+		}
+		switch {
+		case len(sources) == 1 && sources[0] != own:
+			test.columns[strings.ToLower(name)] = &fairfeedv1.Column{Id: sources[0].Id}
+		case len(sources) == 0 && column != nil && isAnothers:
+			column = proto.CloneOf(column)
+			column.Id, column.Name, test.columns[strings.ToLower(name)] = 0, name, column
+		}
+	}
+	return test
+}
+
+// settle gives l the verdicts on the trail before until, where they are not what s.rules say by name.
+func (s *resolver) settle(l *list, until uint64) {
+	byName, narrows := s.rules.At(math.MaxUint64), s.narrows()
+	for _, v := range slices.Concat(s.ended, s.last) {
+		named := byName.of(v.table)
+		usual, isFollowed := named.verdict(), s.rules.tables().Matches(splitName(named.name))
+		if !isFollowed && usual.table != tableAllowed {
+			continue
+		}
+		times := s.Former.cut(v.table.Id, v.since, min(cmp.Or(v.until, s.end), until))
+		for i := 1; i < len(times); i++ {
+			p, isAnswered := s.ownVerdict(v, times[i-1])
+			if p.table != tableWithheld && (narrows || s.isBlind || isAnswered || v.until == 0) {
+				p = s.narrow(v, p, named, narrows, s.isBlind || isAnswered)
+			}
+			if !isFollowed {
+				p.lacks = nil
+			}
+			if p.since, p.until = times[i-1], times[i]; !p.sameAs(&usual) {
+				l.addVerdict(v.table.Id, p)
+			}
+		}
+	}
+}
+
+// cut returns since, until and the times between at which the list may say something else of a table.
+func (r *Rules) cut(id int64, since, until uint64) []uint64 {
+	times := []uint64{since, until, r.list.openTS}
+	for _, p := range r.list.verdicts[id] {
+		times = append(times, p.since, p.until)
+	}
+	slices.Sort(times)
+	return slices.DeleteFunc(slices.Compact(times), func(ts uint64) bool { return ts < since || ts > until })
+}
+
+// ownVerdict returns what the former list allowed of a version at ts, or else what the command answers to the stop before it.
+func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool) {
+	former := s.Former
+	was := former.At(ts).of(v.table)
+	if v.followed != nil && ts >= former.list.ts {
+		was = former.under(v.table, v.followed)
+	}
+	if heir := s.answerTo(v); heir.table != nil {
+		entry := terms(v.followed)
+		isReleased := func(kept []tableName) func(tableName) bool {
+			return func(name tableName) bool {
+				return slices.Contains(v.stop.lenders, name) && !slices.Contains(kept, name)
+			}
+		}
+		entry.ColumnsOf = slices.DeleteFunc(entry.ColumnsOf, isReleased(heir.entry.ColumnsOf))
+		if entry.WhereOf = slices.DeleteFunc(entry.WhereOf, isReleased(heir.entry.WhereOf)); v.stop.waits {
+			entry.Waits, entry.Listed = "", true
+		}
+		if was, isAnswered = former.under(v.table, entry), true; v.stop.waits {
+			was.allowed, was.shadowOf = true, ""
+			was = former.narrow(was, former.named(was.name))
+		}
+	}
+	if !was.allowed && was.past == nil && was.entry.Waits == "" && !former.withholds && ts >= former.list.openTS {
+		was.allowed = true // It was only not followed.
+	}
+	if p = was.verdict(); p.table == tableUnseen && s.givesByName(was.name) && s.named[was.name].until != 0 {
+		p.table, p.lacks = tableAllowed, filter.Without(p.lacks, []string{spell(was.name)})
+		s.NewlySent = append(s.NewlySent, spell(was.name)+lastChanges)
+	}
+	if p.table == tableAllowed && s.given != nil {
+		p = s.mend(v, p, isAnswered && v.stop.retests)
+	}
+	return p, isAnswered
+}
+
+// answerTo returns the present table for which a command has answered the stop that v is behind, if it has.
+func (s *resolver) answerTo(v *version) view {
+	if !v.stop.waits && len(v.stop.lenders) == 0 {
+		return view{}
+	}
+	if last := v.lastCarrier(); last != nil && last.isAnswered {
+		return s.fateOf(last).heir
+	}
+	return view{}
+}
+
+// lastCarrier returns the present table that has gone on with v's rows, or nil.
+func (v *version) lastCarrier() *version {
+	for v != nil && v.until != 0 {
+		v = v.carrier()
+	}
+	return v
+}
+
+// mend takes from a verdict what has stopped streams, if the command's rules no longer have that.
+func (s *resolver) mend(v *version, p verdict, retests bool) verdict {
+	is := s.rules.byName(v.table)
+	p.tests = slices.DeleteFunc(slices.Clone(p.tests), func(test *rule) bool {
+		isGone := !slices.ContainsFunc(s.rules.all, func(r *rule) bool { return r.picksRows() && r.body == test.body && slices.Contains(is.rules, r) })
+		return isGone && !s.isSeek && (retests || s.rules.suits(view{table: v.table, rules: []*rule{test}}) != nil)
+	})
+	if len(p.hides) == 0 {
+		return p
+	}
+	_, err := s.rules.held(v.table, &p).narrowed()
+	p.hides = slices.DeleteFunc(slices.Clone(p.hides), func(name string) bool {
+		if v.stop.columns[name] == "" || s.Former.byName(v.table).excludes(name) {
+			return err != nil && is.lists(name) && is.keeps(name)
+		}
+		f, last := s.fateOf(v), v.lastCarrier()
+		if last != nil && last.table == f.heir.table && f.names[name] != "" {
+			return f.heir.leftOut()[f.names[name]] == ""
+		}
+		if !is.excludes(name) {
+			p.lacks = union(p.lacks, []string{spell(is.name) + "." + filter.Quote(name)})
+		}
 		return false
+	})
+	return p
+}
+
+// narrow takes from a verdict what the command withholds. If it is blind, nothing shows whether what has gone since was allowed.
+func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bool) verdict {
+	if v.until == 0 && !narrows && !s.isBlind && len(v.stop.lenders) == 0 {
+		if named = s.rules.At(s.end).of(v.table); named.verdict().table != tableAllowed {
+			return verdict{table: tableWithheld, lacks: []string{spell(named.name)}}
+		}
+		return p
 	}
-	// A truncation keeps the columns, but shows nothing of where the rows were from.
-	keepsColumns := !v.hasLent && !v.next.isRestored
-	keepsRows := within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(v.next.table))
-	name := nameOf(v.table)
-	if wasSent {
-		return keepsRows || keepsColumns
+	f, own, isTools := s.fateOf(v), s.rules.byName(v.table), isToolsTable(named.name)
+	lack := func(what string) { p.lacks = union(p.lacks, []string{what}) }
+	if f.isExcluded || v.until == 0 && f.heir.table == nil {
+		return verdict{table: tableWithheld, lacks: []string{spell(named.name)}}
 	}
-	return (keepsRows || keepsColumns && !s.rules.withholds) && !isToolsTable(name) && (name == nameOf(v.next.table) || !v.isKnown)
+	if v.until == 0 { // Statuses show what a present table inherits.
+		own = named
+	}
+	hidden, usual := make(map[string]string), own.leftOut()
+	for _, column := range own.allColumns() {
+		name := strings.ToLower(column.Name)
+		isGone := isBlind && f.heir.table != nil && f.names[name] == "" && slices.Contains(v.table.Columns, column)
+		if (f.hidden[name] || isGone) && !slices.Contains(p.hides, name) {
+			hidden[name] = name
+		}
+	}
+	for name := range own.withGenerated(hidden) {
+		if p.hides = union(p.hides, []string{name}); usual[name] == "" {
+			lack(spell(named.name) + "." + filter.Quote(name))
+		}
+	}
+	for _, test := range f.tests {
+		if hasTests(p.tests, []*rule{test}) {
+			continue
+		}
+		if p.tests = append(slices.Clip(p.tests), test); !slices.Contains(own.conditions(), test.body) {
+			lack(someRows + spell(named.name))
+		}
+	}
+	isVouched := f.heir.table != nil && !isTools && (!s.isBlind || f.keepsRows) ||
+		named.verdict().table == tableAllowed && (!s.isBlind || v.until > s.trustedTS)
+	if v.until != 0 && (narrows || s.isBlind) && (!isVouched || s.copies.hasGone(s.rules, s.rules.held(v.table, &p), f.heir.table)) {
+		p.table = tableUnseen
+		lack(spell(named.name))
+	}
+	return p
+}
+
+// lacks returns what verdicts leave out that no rule names, each with the time until which they do.
+func (l *list) lacks() map[string]uint64 {
+	lacks := make(map[string]uint64)
+	for all := range maps.Values(l.verdicts) {
+		for _, p := range all {
+			for _, what := range p.lacks {
+				lacks[what] = max(lacks[what], p.until)
+			}
+		}
+	}
+	return lacks
 }

@@ -1,15 +1,16 @@
 package view
 
 import (
-	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
-	"unicode"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // trailOf begins with the tables as they are at from, and ends with the last step.
@@ -28,13 +29,55 @@ func trailOf(steps []Step, from uint64) []Step {
 	return append([]Step{first}, steps[from:]...)
 }
 
-func TestWhatAReplaySends(t *testing.T) {
+// played returns the rules after a create at the first step and some commands, each of which is "POSITION RULES".
+// Each command comes just after the last step. One with no rules is a seek.
+func played(rules string, steps []Step, commands ...string) (*Rules, error) {
+	spec := specOf(rules)
+	current := must(resolve(spec, Command{}, steps[0]))
+	for _, command := range commands {
+		position, text, _ := strings.Cut(command, " ")
+		from := uint64(must(strconv.Atoi(position)))
+		steps = append(slices.Clip(steps), Step{TS: uint64(len(steps) + 1)})
+		trail := TrailOf(trailOf(steps, from)...)
+		if !current.Answers(from) {
+			current = must(current.Extend(trail))
+		}
+		c := Command{Former: current, CheckedTS: max(from, current.SettledTS())}
+		next := current
+		if text != "" {
+			former := spec
+			spec = specOf(text)
+			c.Given = Spec{Tables: filter.Without(spec.Tables, former.Tables), Columns: filter.Without(spec.Columns, former.Columns), Where: filter.Without(spec.Where, former.Where)}
+			next = must(Propose(spec))
+		}
+		resolved, err := next.Resolve(trail, c)
+		if err != nil {
+			return nil, err
+		}
+		spec.List = resolved.List
+		current = must(Parse(spec))
+	}
+	return current, nil
+}
+
+// sentAt returns what a stream that begins at ts sends then, and what its status says that it lacks.
+func sentAt(rules *Rules, steps []Step, ts uint64) (sent, lacks string) {
+	replay := append(trailOf(steps, ts), Step{TS: rules.SettledTS()})
+	if !rules.Answers(ts) {
+		rules = must(rules.Extend(TrailOf(replay...)))
+	}
+	return copyAfter(rules, replay[:1]), strings.Join(slices.Sorted(maps.Keys(rules.Status(nil, nil).Skipped)), " ")
+}
+
+func TestWhatAStreamSendsOfThePast(t *testing.T) {
 	const (
 		truncated = "> 1 t a b, > 2 cards id c; > 3 u d; 1 t a b > 4 t a b; > 5 v id e"
 		swapped   = "> 1 t a b; > 2 _t_new a b; 1 t a b > 1 _t_old a b, 2 _t_new a b > 2 t a b; 1 _t_old a b >; > 5 v id e"
 		cleaned   = "> 1 t a b; > 2 copy a b; > 3 v id e; 2 copy a b > 2 copy a"
+		copied    = "> 1 cards a b; > 2 copy a b; 2 copy a b >"
+		shorn     = "> 1 t a b c; > 2 v id e; 1 t a b c > 1 t a b"
 	)
-	// The rules are set at 1. A command is "POSITION RULES", at the last step. The replay then begins at 2.
+	// The stream begins at 2, which is before every command.
 	for name, c := range map[string]struct {
 		rules, steps string
 		commands     []string
@@ -42,78 +85,110 @@ func TestWhatAReplaySends(t *testing.T) {
 	}{
 		"a truncation, after a seek":         {"||!shop.cards", truncated, []string{"4 "}, "t(a b)", ""},
 		"a truncation, after an added table": {"||!shop.cards", truncated, []string{"4 ||!shop.cards;shop.v", "4 "}, "t(a b)", ""},
-		"a truncation, after an exclusion":   {"||!shop.cards", truncated, []string{"4 ||!shop.cards;!shop.v"}, "", "shop.t"},
-		"a truncation, after a new column":   {"!b, !c", truncated, []string{"4 !c"}, "cards(id) t(a b) u(d)", ""},
+		"a truncation, after an exclusion":   {"||!shop.cards", truncated, []string{"4 ||!shop.cards;!shop.v"}, "t(a b)", ""},
+		"a truncation, after a new column":   {"!b, !c", truncated, []string{"4 !c"}, "cards(id) t(a)", ""},
+		"a truncation, after a narrowing":    {"", truncated, []string{"4 shop.t: !b"}, "cards(id c) t(a) u(d)", ""},
 		"a swap, after an added table":       {"shop.t: !b", swapped, []string{"5 shop.t: !b||shop.v"}, "t(a)", ""},
-		"a swap, after a new column":         {"!b, !e*", swapped, []string{"5 !e*"}, "_t_new(a b) t(a)", "shop._t_old.b shop.t.b"},
-		"a copy that has lost its secret":    {"shop.t: !b", cleaned, []string{"1 shop.t: !b||shop.copy"}, "copy(a) t(a)", "shop.copy.b"},
-		"the same, with no lag":              {"shop.t: !b", cleaned, []string{"4 shop.t: !b||shop.copy"}, "copy(a) t(a)", "shop.copy.b"},
-		"a column that was sent":             {"shop.t: !b", "> 1 t a b c; > 2 v id e; 1 t a b c > 1 t a b", []string{"3 shop.t: !b||shop.v"}, "t(a c) v(id e)", ""},
+		"a swap, after a new column":         {"!b, !e*", swapped, []string{"5 !e*"}, "t(a)", ""},
+		"a swap, after a pattern for tools":  {"", swapped, []string{"2 ||!shop._*"}, "t(a b)", ""},
+		"a copy that has lost its secret":    {"shop.t: !b", cleaned, []string{"1 shop.t: !b||shop.copy"}, "t(a)", ""},
+		"the same, with no lag":              {"shop.t: !b", cleaned, []string{"4 shop.t: !b||shop.copy"}, "t(a)", ""},
+		"the same, before the first rule":    {"", cleaned, []string{"1 shop.t: !b"}, "t(a)", "shop.copy"},
+		"a copy that has gone":               {"", copied, []string{"1 ||!shop.cards"}, "", "shop.copy"},
+		"the same, where new tables come":    {"", copied, []string{"1 ||!shop.cards|shop.*"}, "", "shop.copy"},
+		"the same, once it is named":         {"", copied, []string{"1 ||!shop.cards", "1 ||!shop.cards;shop.copy"}, "copy(a b)", ""},
+		"a dropped column that was sent":     {"", shorn, []string{"1 !b"}, "t(a c) v(id e)", ""},
+		"a dropped column that is named":     {"", shorn, []string{"1 !c"}, "t(a b) v(id e)", ""},
+		"a dropped column, off the list":     {"", shorn, []string{"3 shop.t: a, b"}, "t(a b) v(id e)", ""},
+		"a rule that is tidied":              {"!b, !c", shorn, []string{"1 !b"}, "t(a)", ""},
+		"every rule goes":                    {"!b, !c", shorn, []string{"3 |"}, "t(a)", ""},
+		"a rule that has come and gone":      {"", shorn, []string{"3 !b", "4 |"}, "t(a c) v(id e)", ""},
+		"a secret that is renamed":           {"", "> 1 t a b; > 2 v id; 1 t a b > 1 t a x", []string{"3 !x"}, "t(a) v(id)", "shop.t.b"},
+		"a listed column that is renamed":    {"", "> 1 t a b c; > 2 v id; 1 t a b c > 1 t a x c", []string{"1 shop.t: a, x"}, "t(a b) v(id)", ""},
 		"a table that waited, under a name that was admitted later": {
-			"||!shop.cards", "> 1 t a b; > 5 v id e; > 2 x id c; 2 x id c >; > 3 x a",
-			[]string{"5 ||!shop.cards;shop.x", "5 ||!shop.cards;shop.x;!shop.v"}, "t(a b)", "shop.x",
+			"||!shop.cards", "> 1 t a b; > 2 x id c; 2 x id c >; > 3 x a", []string{"4 ||!shop.cards;shop.x", "4 ||!shop.cards;shop.x;!shop.t*"}, "", "",
 		},
 		"a renamed secret of a dropped table": {
-			"!b", "> 1 t a b; 1 t a b > 1 t a x; 1 t a x >; > 2 v id e", []string{"1 ", "4 !b, !e"}, "t(a)", "",
+			"!b", "> 1 t a b; 1 t a b > 1 t a x; 1 t a x >; > 2 v id e", []string{"1 ", "4 !b, !e*"}, "t(a)", "",
 		},
 	} {
 		steps := stepsOf(c.steps)
-		spec := specOf(c.rules)
-		rules := must(resolve(spec, Command{}, steps[0]))
-		for _, command := range c.commands {
-			position, text, _ := strings.Cut(command, " ")
-			from, next := uint64(must(strconv.Atoi(position))), Command{Former: rules}
-			if text != "" {
-				spec = specOf(text)
-				next.Given.Tables = spec.Tables[len(rules.spec.Tables):]
-			}
-			next.CheckedTS = max(from, rules.SettledTS())
-			rules = must(resolve(spec, next, trailOf(steps, from)...))
-		}
-		replay := trailOf(steps, 2)
-		if !rules.Answers(2) {
-			spec.List = must(rules.Extend(TrailOf(replay...)))
-			rules = must(Parse(spec))
-		}
-		lacks := strings.Join(slices.Sorted(maps.Keys(rules.Status(nil, nil).Skipped)), " ")
-		if got := copyAfter(rules, replay[:1]); got != c.want || lacks != c.lacks {
+		rules, err := played(c.rules, steps, c.commands...)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		} else if got, lacks := sentAt(rules, steps, 2); got != c.want || lacks != c.lacks {
 			t.Errorf("%s: it sends %q and lacks %q, want %q and %q", name, got, lacks, c.want, c.lacks)
 		}
 	}
 }
 
-func TestTheFormerRulesAreBounded(t *testing.T) {
-	spec, step := specOf("shop.t: !b"), stepsOf("> 1 t a b")[0]
-	rules := must(resolve(spec, Command{}, step))
-	for range 2 * maxFormerRules {
-		step.TS++
-		spec.List = must(rules.Resolve(TrailOf(step, Step{TS: step.TS}), Command{Former: rules, CheckedTS: step.TS})).List
-		rules = must(Parse(spec))
+func TestACommandAnswersForAllThatACopyWouldLose(t *testing.T) {
+	const renamed, tools = "> 1 t a b c, > 2 u d; 1 t a b c > 1 t a x c", "> 1 t a b, > 2 cards id c, > 3 _t_old y; 3 _t_old y > 4 _t_old y"
+	for name, c := range map[string]struct{ rules, steps, command, want string }{
+		"another table is added":      {"shop.t: a, b", renamed, "1 shop.t: a, b||yard.v", `"x", which was "b"`},
+		"a seek passes the column":    {"shop.t: a, b", renamed, "1 ", `"x", which was "b"`},
+		"the column is listed":        {"shop.t: a, b", renamed, "1 shop.t: a, x", "t(a x) u(d)"},
+		"the column is left out":      {"shop.t: a, b", renamed, "1 shop.t: a, b;!x", "t(a) u(d)"},
+		"a rule only matches a name":  {"", "> 1 t a; 1 t a > 1 yard.t a", "1 ||shop.t*", "would be dropped"},
+		"a name like a tool's stays":  {"", tools, "1 ||!shop.cards", "_t_old(y) t(a b)"},
+		"a tool's copy is asked for":  {"", "> 1 cards id c, > 2 _cards_new id x", "1 ||!shop.cards", "a tool's copy of shop.cards"},
+		"a copy with a condition":     {"", "> 1 t a b, > 2 u a b", "1 |shop.t: a = 1;b = 0", "every column of shop.t"},
+		"a copy that counts as new":   {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.*", "every column of shop.t"},
+		"copies that a pattern names": {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.u*", "u(a b)"},
+	} {
+		steps := stepsOf(c.steps)
+		rules, err := played(c.rules, steps, c.command)
+		got := fmt.Sprint(err)
+		if err == nil {
+			got, _ = sentAt(rules, steps, uint64(len(steps)))
+		}
+		if got != c.want && (err == nil || !strings.Contains(got, c.want)) {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
 	}
-	if len(rules.list.former) != maxFormerRules || len(spec.List) > maxFormerRules*2*len(rules.OwnList()) {
-		t.Errorf("it has %d, in %d bytes", len(rules.list.former), len(spec.List))
+}
+
+func TestAListStaysBoundedAndThenRefusesAReplay(t *testing.T) {
+	steps, commands := stepsOf("> 1 t a b"), []string(nil)
+	for i := range 2 * maxFormerLists {
+		commands = append(commands, fmt.Sprintf("%d shop.t: !b||-shop.x%d*", i+1, i))
+	}
+	rules, _ := played("shop.t: !b", steps, commands...)
+	if len(rules.list.former) != maxFormerLists || len(rules.spec.List) > 16<<10 {
+		t.Errorf("it has %d former lists, in %d bytes", len(rules.list.former), len(rules.spec.List))
+	}
+	if _, err := rules.Extend(TrailOf(steps[0], Step{TS: rules.SettledTS()})); !errors.Is(err, ErrForgotten) {
+		t.Errorf("a replay gives %v", err)
+	}
+	now := Step{TS: rules.SettledTS() + 1, Changes: steps[0].Changes}
+	collected := must(rules.Resolve(TrailOf(now, Step{TS: now.TS}), Command{Former: rules, CheckedTS: now.TS, HorizonTS: now.TS}))
+	if len(collected.List) > 100 {
+		t.Errorf("with no history left, it has %d bytes", len(collected.List))
+	}
+	for i := range commands {
+		commands[i] = fmt.Sprint(i+1, " ")
+	}
+	if rules, _ = played("shop.t: !b", steps, commands...); len(rules.list.former) > 0 {
+		t.Errorf("seeks have left %d former lists", len(rules.list.former))
 	}
 }
 
 func TestOnlyAnAnswerTakesAConditionToAnotherColumn(t *testing.T) {
-	for _, table := range []string{"", "shop.t: "} {
-		steps := stepsOf("> 1 t id a b, > 2 u id a b; > 3 yard.v id a b; 1 t id a b > 1 t id b a")
-		former := must(resolve(specOf("|"+table+"b = 0|shop.u"), Command{}, steps[0]))
-		for given, want := range map[[2]string]string{
-			{"", "yard.v"}:        "refused",
-			{"", "shop.t"}:        "t t",
-			{table + "a = 0", ""}: " t", // Before the DDL, that name was the other column's.
-		} {
-			spec := specOf("|" + cmp.Or(given[0], table+"b = 0") + "|shop.u;" + given[1])
-			command := Command{Former: former, CheckedTS: 2, Given: Spec{Where: strings.FieldsFunc(given[0], unicode.IsControl), Tables: strings.Fields(given[1])}}
-			got := "refused"
-			if rules, err := resolve(spec, command, trailOf(steps, 2)...); err == nil {
-				names := map[bool]string{true: "t"}
-				got = names[rules.At(2).Sends(steps[2].Changes[0].Before)] + " " + names[rules.At(3).Sends(steps[2].Changes[0].After)]
+	steps := stepsOf("> 1 t id a b; > 3 yard.v id a b; 1 t id a b > 1 t id b a")
+	// It has the ids of the columns that are tested, before and after the DDL.
+	for command, want := range map[string]string{"|shop.t: b = 0|yard.v": "refused", "|shop.t: b = 0|shop.t": "[3] [2]", "|shop.t: a = 0": "[3] [3]"} {
+		got := "refused"
+		if rules, err := played("|shop.t: b = 0", steps, "2 "+command); err == nil {
+			tested := func(ts uint64, table *fairfeedv1.Table) (ids []int64) {
+				for _, column := range rules.At(ts).of(table).tested() {
+					ids = append(ids, column.Id)
+				}
+				return ids
 			}
-			if got != want {
-				t.Errorf("under %q, %q gives %q, want %q", table, given, got, want)
-			}
+			got = fmt.Sprint(tested(2, steps[2].Changes[0].Before), tested(3, steps[2].Changes[0].After))
+		}
+		if got != want {
+			t.Errorf("%q gives %q, want %q", command, got, want)
 		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -26,17 +28,25 @@ type Command struct {
 	HasFailed, HasStopped bool
 	// HasSink says that fairfeed itself keeps the copy.
 	HasSink bool
+	// IsExact says that a stream has yet to finish an exact snapshot, whose rows are from before the command.
+	IsExact bool
+	// HorizonTS is the earliest time for which the store has its history.
+	HorizonTS uint64
 }
 
 // Resolution is the list that a command makes.
 type Resolution struct {
 	List []byte
-	// NewlySent and NewlyWaiting name tables, in order.
-	NewlySent, NewlyWaiting []string
+	// NewlySent and NewlyWaiting name tables, in order. LeftOut has what a copy loses or will lack, but for tables that are merely removed.
+	NewlySent, NewlyWaiting, LeftOut []string
 	// Differs says that streams would not do the same under the former list.
 	Differs bool
-	// AddsTables says that some of NewlySent were not sent at all.
-	AddsTables bool
+	// AddsTables says that some of NewlySent were not sent at all, and Admits that the former rules had matched some of those.
+	AddsTables, Admits bool
+	// Turns says that streams send more from the command on than before it.
+	Turns bool
+	// Withholds says that it leaves out something that was sent.
+	Withholds bool
 	// HistoryLost says that the whole list must be confirmed: the trail begins after the position, or comes too late for a change.
 	HistoryLost bool
 }
@@ -44,26 +54,40 @@ type Resolution struct {
 // version is a table between two DDLs, with what holds for it.
 type version struct {
 	table        *fairfeedv1.Table
-	entry        *catalogv1.ListedTable
 	since, until uint64
-	// next is what it became. replacement took its name, and was not sent until then.
-	next, replacement *version
-	// lost is the name under which a copy has it, or the table that it has replaced, if it is no longer sent.
-	lost tableName
-	// isKnown says that the former list answers for it. isTracked is true of all that follow one that was sent or excluded.
-	isKnown, isTracked bool
+	// It came from previous, and became next. replacement took its name.
+	previous, next, replacement *version
 	// isRestored says that a flashback has put it in place.
 	isRestored bool
-	// endsExcluded says that a later version is excluded, and hasLent that another table has got some of its rows.
-	endsExcluded, hasLent bool
-	// testsOthers says that the conditions name other columns in it than in a later version.
-	testsOthers bool
+
+	// followed is what the former rules would do if they followed the DDLs. It is nil if the version ended within the former list.
+	// entry is the same, until the command decides on a present table.
+	followed, entry *catalogv1.ListedTable
+	// lost is the name under which a copy has it, or the table that it has replaced, if it is no longer sent.
+	lost tableName
+	// isTracked is true of all that follow one that was sent or excluded.
+	isTracked bool
+	// isAnswered says that the command names it, and so answers its stop.
+	stop       stop
+	isAnswered bool
+	fate       *fate
 }
 
-// resolver makes the list of rules. Until admit, each entry says what the former rules would do if they followed the DDLs.
+// stop is what a copy's table would lose by the DDLs that no stream has passed, unless a command answers for it.
+type stop struct {
+	// waits says that it has rows which were not sent, or a name that is not allowed, or with retests that a condition has come to test another column.
+	waits, retests bool
+	// lenders has the tables whose rules have come to it with a partition.
+	lenders []tableName
+	// columns has those that a rename has left out, each with its name in the copy.
+	columns map[string]string
+}
+
+// resolver makes the list of rules.
 type resolver struct {
 	Command
 	Resolution
+	// given is nil unless there is a command.
 	rules, given *Rules
 	// ended is in order of time, and last has those at the end of the trail. present and dropped are by id.
 	ended, last      []*version
@@ -71,23 +95,31 @@ type resolver struct {
 	// named has the last version that had each name.
 	named      map[tableName]*version
 	start, end uint64
-	// earlier has the rules that answered before the trail, or before the former list.
-	earlier earlier
+	copies     copyFinder
+	// isBlind says that no list vouches for the trail. From trustedTS on, the names of tables do.
+	isBlind   bool
+	trustedTS uint64
+	// isSeek says that the rules stay.
+	isSeek bool
 }
 
 // Resolve makes the list for a command that sets r, or refuses that. The trail must begin where the first of its
-// streams may, and by CheckedTS unless that history is gone. It must end at the present.
+// streams may, and by CheckedTS unless that history is gone. The former rules must answer from there. It must end at the present.
 func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
-	given, err := Parse(command.Given)
+	given, err := Propose(command.Given)
 	if err != nil {
 		return Resolution{}, err
 	}
-	s := &resolver{Command: command, rules: r, given: given}
+	s := &resolver{Command: command, rules: r, given: given, isSeek: command.Former == r, trustedTS: math.MaxUint64}
 	if s.Former == nil {
-		return s.create(trail)
+		s.Former, s.CheckedTS = r.open(), math.MaxUint64
 	}
 	s.follow(trail)
-	s.HistoryLost = s.HistoryLost && (r.Narrows() || s.mayHaveLostTable()) || s.HasFailed && len(s.lostBesides(nil)) > 0
+	if s.start > s.CheckedTS {
+		s.HorizonTS = s.start
+	}
+	s.isBlind = s.HistoryLost && r.Narrows()
+	s.HistoryLost = s.HistoryLost && (r.Narrows() || s.mayHaveLostTable()) || s.HasFailed && slices.ContainsFunc(s.last, (*version).needsAnswer)
 	awaited, err := s.checkNames()
 	if err == nil {
 		err = s.admit()
@@ -95,11 +127,20 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 	if err != nil {
 		return Resolution{}, err
 	}
-	for _, v := range slices.Backward(s.ended) {
-		s.settle(v)
+	l := s.makeList(awaited)
+	known := s.Former.list.lacks()
+	for what, until := range l.lacks() {
+		if until > known[what] {
+			s.LeftOut = append(s.LeftOut, what+", before this command")
+		}
 	}
-	s.sortLists()
-	s.List, err = s.encode(awaited)
+	if s.Turns = len(s.rules.Turns(s.end-1, s.end)) > 0; s.Turns && s.IsExact {
+		l.scansUntilTS = s.end
+	}
+	s.rules.succeed(s.Former, s.HorizonTS)
+	s.NewlySent, s.NewlyWaiting, s.LeftOut = union(s.NewlySent, nil), union(s.NewlyWaiting, nil), union(s.LeftOut, nil)
+	s.Differs = s.Differs || len(s.NewlySent) > 0
+	s.List, err = s.rules.Encode()
 	return s.Resolution, err
 }
 
@@ -116,137 +157,63 @@ func (s *resolver) mayHaveLostTable() bool {
 	})
 }
 
-// create lists the present tables, and then goes back from that list.
-func (s *resolver) create(trail Trail) (_ Resolution, err error) {
-	s.Former, _ = Parse(Spec{}) // It sends nothing.
-	s.CheckedTS = trail[len(trail)-1]().TS
-	s.follow(trail)
-	awaited, err := s.checkNames()
-	if err == nil {
-		err = s.admit()
-	}
-	if s.sortLists(); err != nil || !s.rules.Narrows() {
-		return s.Resolution, err
-	}
-	spec, hasPast := s.rules.spec, s.start < s.end
-	s.ended, s.start, s.earlier = nil, s.end, s.rules.beforeCreate()
-	if s.List, err = s.encode(awaited); err != nil || !hasPast {
-		return s.Resolution, err
-	}
-	spec.List = s.List
-	listed, err := Parse(spec)
-	if err == nil {
-		s.List, err = listed.Extend(trail)
-	}
-	return s.Resolution, err
-}
-
-// Extend returns a list that answers from the start of a trail, which must reach SettledTS. It admits no table.
-func (r *Rules) Extend(trail Trail) ([]byte, error) {
-	end := trail[len(trail)-1]().TS
-	if r.list.lineage != nil {
-		r = r.migrating(end)
-	}
-	s := &resolver{Command: Command{Former: r, CheckedTS: end}, rules: r}
-	s.follow(trail)
-	for _, v := range s.present {
-		v.entry = s.keepSent(r.under(v.table, v.entry))
-	}
-	fixed := make(map[*version]*catalogv1.ListedTable) // Streams may be passing those.
-	for _, v := range slices.Backward(s.ended) {
-		if v.isKnown {
-			fixed[v] = v.entry
-		}
-		s.settle(v)
-	}
-	for v, entry := range fixed {
-		v.entry = entry
-	}
-	return s.encode(slices.Sorted(maps.Keys(r.list.awaited)))
-}
-
-// follow takes the former rules along a trail. Where their list does not answer, each table inherits from its past.
+// follow links the versions on a trail, and takes the former rules along it. Beyond their list, each table inherits from its past.
 func (s *resolver) follow(trail Trail) {
 	first, former := trail[0](), s.Former
 	s.start, s.end, s.present, s.dropped = first.TS, first.TS, make(map[int64]*version), make(map[int64]*version)
 	s.HistoryLost, s.named = s.start > max(s.CheckedTS, s.PositionTS), make(map[tableName]*version)
-	s.earlier = s.keptRules()
 	for _, c := range first.Changes {
-		v := &version{table: c.After, since: s.start, isKnown: s.start >= former.list.since}
-		v.entry, s.present[c.After.Id], s.named[nameOf(c.After)] = former.At(s.start).entryOf(c.After), v, v
-		if s.start > former.list.ts {
-			s.recall(v)
-		}
+		v := &version{table: c.After, since: s.start}
+		s.present[c.After.Id], s.named[nameOf(c.After)] = v, v
 	}
-	was := func(table *fairfeedv1.Table) view {
-		if v := s.present[table.Id]; v != nil {
-			return former.under(table, v.entry)
-		}
-		return former.of(table) // The trail leaves out tables that are not followed.
-	}
-	reach := func() {
+	leaveList := sync.OnceFunc(func() {
 		for _, v := range s.present {
-			v.entry, v.isKnown = former.At(former.list.since).entryOf(v.table), true
+			if v.entry = former.At(max(s.start, former.list.ts)).entryOf(v.table); s.start > former.list.ts {
+				s.recall(v)
+			} else {
+				v.isTracked = v.entry.Id == v.table.Id
+			}
+			v.followed = v.entry
 		}
-	}
+	})
 	for step := range trail[1:].Steps() {
-		if s.end < former.list.since && former.list.since < step.TS {
-			reach()
+		if step.TS > former.list.ts {
+			leaveList()
 		}
-		if s.take(step, slices.Collect(former.At(step.TS).moves(step, was))); step.TS == former.list.since {
-			reach()
-		}
+		s.take(step)
 		s.end = step.TS
 	}
+	leaveList()
 	for _, id := range slices.Sorted(maps.Keys(s.present)) {
 		s.last = append(s.last, s.present[id])
 	}
 }
 
-func (s *resolver) take(step Step, moves []move) {
-	former, next := s.Former, make([]*version, len(moves))
-	for i, m := range moves {
-		v := &version{table: m.byName.table, entry: m.byName.entry, since: step.TS, isKnown: step.TS >= former.list.since, isRestored: m.isRestored}
-		reveals := m.checkReveals() != nil
-		isSettled := v.isKnown && step.TS <= former.list.ts
-		if !isSettled && (reveals || !m.byName.allowed || m.byName.shadowOf != "") {
-			v.entry = m.heir.entry
-		} else if !isSettled && len(m.heir.entry.Aliases) > len(v.entry.Aliases) { // The rule that hides such a column too may go.
-			v.entry = terms(v.entry)
-			v.entry.Aliases = m.heir.entry.Aliases
+func (s *resolver) take(step Step) {
+	holders, next := make(map[tableName]*version), make(map[int64]*version)
+	for _, c := range step.Changes {
+		if before := s.present[c.Before.GetId()]; before != nil {
+			holders[nameOf(c.Before)] = before
 		}
-		if original := s.named[former.originalOf(m.byName.name)]; original != nil && m.before.table == nil && !isSettled {
-			v.entry = terms(v.entry) // The list may not have that table's terms under its name.
-			if former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied); !former.withholds && original.until == 0 {
-				v.entry.Waits = cmp.Or(v.entry.Waits, original.entry.Waits)
-			}
+	}
+	for _, c := range step.Changes {
+		if c.After == nil {
+			continue
 		}
-		isSent := former.under(v.table, v.entry).sent
-		if before := s.present[m.before.table.GetId()]; before != nil {
-			before.next, v.lost, v.isTracked = v, before.lost, before.isTracked || m.before.sent || former.excludes(m.before.name)
-		} else if dropped := s.dropped[v.table.Id]; dropped != nil && dropped.next == nil {
+		v := &version{table: c.After, since: step.TS, isRestored: c.Replaced, previous: s.present[c.Before.GetId()]}
+		if next[c.After.Id] = v; v.previous != nil {
+			v.previous.next = v
+		} else if dropped := s.dropped[c.After.Id]; dropped != nil && dropped.next == nil {
 			dropped.next = v
 		}
-		for _, lender := range m.lenders {
-			if lent := s.present[lender.table.Id]; lent != nil {
-				lent.hasLent = true
-			}
+		if holder := holders[nameOf(c.After)]; holder != nil && holder != v.previous {
+			holder.replacement = v
 		}
-		if holder := s.present[m.holder.table.GetId()]; holder != nil && !m.before.sent {
-			holder.replacement, v.lost = v, cmp.Or(holder.lost, v.lost)
+	}
+	if step.TS > s.Former.list.ts {
+		for m := range s.Former.At(step.TS).moves(step, s.was) {
+			s.inherit(next[m.byName.table.Id], m)
 		}
-		switch {
-		case isSent || step.TS <= max(s.CheckedTS, former.list.ts):
-			v.lost = ""
-		case m.holder.sent:
-			v.lost = m.holder.name
-		case m.isReplaced && v.lost == m.before.name: // That is now for the other table to answer.
-			v.lost = ""
-		case former.isMissed(m) && (!former.spec.DropsRenamed || m.byName.sent):
-			v.lost = m.before.name
-		}
-		stops := reveals || former.checkLoses(m) != nil || m.checkHides() != nil
-		next[i], s.Differs = v, s.Differs || stops && step.TS > max(s.CheckedTS, former.list.ts)
 	}
 	for _, c := range step.Changes {
 		if before := s.present[c.Before.GetId()]; before != nil {
@@ -256,9 +223,93 @@ func (s *resolver) take(step Step, moves []move) {
 			}
 		}
 	}
-	for _, v := range next {
-		s.present[v.table.Id], s.named[nameOf(v.table)] = v, v
+	for id, v := range next {
+		s.present[id], s.named[nameOf(v.table)] = v, v
 	}
+}
+
+// was returns a table as the former rules have it at this point of the trail.
+func (s *resolver) was(table *fairfeedv1.Table) view {
+	if v := s.present[table.Id]; v != nil {
+		return s.Former.under(table, v.entry)
+	}
+	return s.Former.of(table) // The trail leaves out tables that are not followed.
+}
+
+// inherit sets what the former rules would do with the version that a move makes.
+func (s *resolver) inherit(v *version, m move) {
+	former, reveals := s.Former, m.checkReveals()
+	if v.entry = m.byName.entry; reveals != nil || !m.byName.allowed || m.byName.shadowOf != "" {
+		v.entry = m.heir.entry
+	} else if len(m.heir.entry.Aliases) > len(v.entry.Aliases) { // The rule that hides such a column too may go.
+		v.entry = terms(v.entry)
+		v.entry.Aliases = m.heir.entry.Aliases
+	}
+	if original := s.named[former.originalOf(m.byName.name)]; original != nil && original.entry != nil && m.before.table == nil && !former.singlesOut(m.byName.name) {
+		v.entry = terms(v.entry) // The list may not have that table's terms under its name.
+		if former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied); !former.withholds && original.until == 0 {
+			v.entry.Waits = cmp.Or(v.entry.Waits, original.entry.Waits)
+		}
+	}
+	v.followed = v.entry
+	is, holder := former.under(v.table, v.entry), s.present[m.holder.table.GetId()]
+	if before := v.previous; before != nil {
+		v.lost, v.isTracked = before.lost, before.isTracked || m.before.sent || former.excludes(m.before.name)
+	}
+	if holder != nil && !m.before.sent {
+		v.lost = cmp.Or(holder.lost, v.lost)
+	}
+	switch {
+	case is.sent || v.since <= s.CheckedTS:
+		v.lost = ""
+	case m.holder.sent:
+		v.lost = m.holder.name
+	case m.isReplaced && v.lost == m.before.name: // That is now for the other table to answer.
+		v.lost = ""
+	case former.isMissed(m) && (!former.spec.DropsRenamed || m.byName.sent || m.before.name == is.name):
+		v.lost = m.before.name
+	}
+	if v.since > s.CheckedTS {
+		s.noteStop(v, m, holder)
+		s.Differs = s.Differs || cmp.Or(reveals, former.checkLoses(m), m.checkHides()) != nil
+	}
+}
+
+// noteStop sets v.stop. holder had v's name until then, or is nil.
+func (s *resolver) noteStop(v *version, m move, holder *version) {
+	from, how := v.previous, asAltered
+	if holder != nil && holder.carrier() == v {
+		from, how = holder, asCopied
+	}
+	if from != nil {
+		v.stop = from.stop
+	}
+	v.stop.columns = make(map[string]string)
+	if from != nil && len(from.stop.columns) > 0 {
+		for origin, column := range origins(from.table, v.table, how) {
+			if name := from.stop.columns[strings.ToLower(origin.Name)]; name != "" {
+				v.stop.columns[strings.ToLower(column.Name)] = name
+			}
+		}
+	}
+	for origin, column := range m.hidden() {
+		v.stop.columns[strings.ToLower(column.Name)] = origin.Name
+	}
+	if m.before.sent && len(m.lenders) > 0 && m.checkReveals() != nil {
+		had := slices.Concat(m.before.entry.ColumnsOf, m.before.entry.WhereOf, []tableName{m.before.name})
+		v.stop.lenders = union(v.stop.lenders, filter.Without(union(v.entry.ColumnsOf, v.entry.WhereOf), had))
+	}
+	// A table that is known to have been withheld counts from the command, wherever it has come.
+	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
+	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
+	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed
+	if isRenamedOut || v.entry.Waits != "" && (m.before.sent || replaces || isRecovered) {
+		v.stop.waits, v.stop.retests = true, v.stop.retests || v.entry.Waits == conditionMoved
+	}
+}
+
+func (v *version) needsAnswer() bool {
+	return v.lost != "" || len(v.stop.lenders)+len(v.stop.columns) > 0
 }
 
 // recall compares a table with what the former list has recorded, since the trail lacks the DDLs in between.
@@ -295,32 +346,80 @@ func (s *resolver) recall(v *version) {
 
 // admit applies the command to the present tables.
 func (s *resolver) admit() error {
-	var copies copyFinder
+	var questions []error
 	for _, v := range s.last {
 		was := s.Former.under(v.table, v.entry)
 		v.entry = s.release(was)
 		is := s.rules.under(v.table, v.entry)
-		what := is.reveals(was)
 		v.isTracked = v.isTracked || was.sent
-		switch {
-		case !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost:
+		v.isAnswered = is.sent && (v.stop.waits || len(v.stop.lenders) > 0) && s.names(was)
+		if !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost {
 			return errLeaves(v.lost, is.name, v.entry.Waits, s.lostBesides(v)...)
-		case !is.sent && is.allowed && !was.allowed && s.rules.withholds && is.shadowOf == "":
-			s.NewlySent = append(s.NewlySent, spell(is.name)+" "+is.sentColumns()+": its rows, should they enter a table that is sent")
-		case !is.sent:
-		case !was.sent || s.HistoryLost:
-			s.NewlySent, s.AddsTables = append(s.NewlySent, is.describe()), true
-		case what != "":
-			s.NewlySent = append(s.NewlySent, spell(is.name)+": "+what)
 		}
-		if s.rules.Narrows() && is.sent {
-			if _, err := is.narrowed(); cmp.Or(err, s.rules.suits(is)) != nil && s.givesRules() {
+		questions = append(questions, s.unanswered(v, is)...)
+		if s.print(v, was, is); s.rules.Narrows() && is.sent && !s.isSeek {
+			if _, err := is.narrowed(); cmp.Or(err, s.rules.suits(is)) != nil {
 				return cmp.Or(err, s.rules.suits(is))
 			}
 		}
-		copies.add(s.rules, was, is, s.Former.excludes(is.name))
+		s.copies.add(s.rules, was, is, s.Former.bars(is.name))
 	}
-	return copies.check()
+	const mostAsked = 10 // One command must answer them all.
+	return cmp.Or(errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check())
+}
+
+// unanswered returns the stops that the command would pass, although the copy would lose by that what the command does not name.
+func (s *resolver) unanswered(v *version, is view) (stops []error) {
+	if !is.sent || s.HistoryLost {
+		return nil
+	}
+	for _, lender := range v.stop.lenders {
+		if !v.isAnswered && slices.Contains(union(is.entry.ColumnsOf, is.entry.WhereOf), lender) && slices.ContainsFunc(s.rules.named(lender), (*rule).narrows) {
+			stops = append(stops, is.errorf("it has got rows of %s, whose rules would narrow its copy; %s", spell(lender), is.bothOrWhole()))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.stop.columns)) {
+		given := view{rules: s.given.named(is.name)}
+		switch {
+		case is.leftOut()[name] == "":
+		case !is.namesLeftOut(name) && !given.excludes(name) && !slices.ContainsFunc(given.rules, (*rule).hasList):
+			stops = append(stops, is.errHides(name, v.stop.columns[name]))
+		default:
+			s.LeftOut = append(s.LeftOut, spell(is.name)+": the columns "+name)
+		}
+	}
+	return stops
+}
+
+// print notes what the command does to a present table.
+func (s *resolver) print(v *version, was, is view) {
+	name, since := spell(is.name), ""
+	isAsked := func(column string) bool {
+		return v.stop.columns[strings.ToLower(column)] != "" && !was.excludes(column)
+	}
+	if v.isAnswered || len(v.stop.columns) > 0 && slices.ContainsFunc(is.revealedColumns(was), isAsked) {
+		since = sinceTheStop
+	}
+	switch what := is.reveals(was); {
+	case !is.sent && is.allowed && !was.allowed && s.rules.withholds && is.shadowOf == "":
+		s.NewlySent = append(s.NewlySent, name+" "+is.sentColumns()+": its rows, should they enter a table that is sent")
+	case !is.sent:
+	case !was.sent || s.HistoryLost:
+		s.NewlySent, s.AddsTables = append(s.NewlySent, is.describe()+since), true
+		s.Admits = s.Admits || !v.isAnswered && !was.sent && s.Former.tables().Matches(splitName(is.name))
+	case what != "":
+		s.NewlySent = append(s.NewlySent, name+": "+what+since)
+	}
+	switch what := was.reveals(is); {
+	case !is.sent && v.lost != "":
+		s.LeftOut = append(s.LeftOut, spell(v.lost))
+	case was.sent && is.sent && what != "":
+		s.LeftOut, s.Withholds = append(s.LeftOut, name+": "+what), true
+	case was.sent && s.rules.excludes(is.name):
+		s.LeftOut, s.Withholds = append(s.LeftOut, name), true
+	case !is.sent && !s.isSeek && isToolsTable(is.name) && s.given.tables().Matches(splitName(is.name)) && s.rules.tables().Matches(splitName(is.name)):
+		s.LeftOut = append(s.LeftOut, name+", which has a tool's name")
+	}
 }
 
 func (s *resolver) lostBesides(one *version) (names []tableName) {
@@ -332,24 +431,33 @@ func (s *resolver) lostBesides(one *version) (names []tableName) {
 	return names
 }
 
-func (s *resolver) sortLists() {
-	slices.Sort(s.NewlySent)
-	slices.Sort(s.NewlyWaiting)
-	s.NewlySent, s.Differs = slices.Compact(s.NewlySent), s.Differs || len(s.NewlySent) > 0
+// givesByName reports whether the command has a rule for that very table.
+func (s *resolver) givesByName(name tableName) bool {
+	given := s.given
+	return given != nil && (len(given.plain[name]) > 0 || given.tables().Spells(splitName(name)) || given.newTables().Spells(splitName(name)))
 }
 
-func (s *resolver) givesRules() bool { return s.Former != s.rules }
+// names reports whether the command answers for a table: it has its name, replaces the condition that has moved, or ends all withholding.
+func (s *resolver) names(was view) bool {
+	if s.isSeek {
+		return false
+	}
+	isRetested := was.table != nil && was.entry.Waits == conditionMoved && !within(was.conditions(), s.rules.under(was.table, was.entry).conditions())
+	return s.givesByName(was.name) || isRetested || !s.rules.withholds
+}
 
 // settles reports whether the command lets a copy lose the table that had one name, and has another now.
 func (s *resolver) settles(lost, name tableName) bool {
-	given := s.given.tables()
-	return given.Mentions(splitName(name)) && !given.Matches(splitName(name)) || lost != name && given.Mentions(splitName(lost))
+	removes := func(name tableName) bool {
+		return s.given.tables().Mentions(splitName(name)) && !s.given.tables().Matches(splitName(name))
+	}
+	return removes(name) || removes(lost)
 }
 
-// keepSent returns a table's entry, listed if it is sent. A tool's next table of that name may be a copy of other values.
+// keepSent returns a table's entry, listed if it is sent. A tool's name is not listed for longer than its table is.
 func (s *resolver) keepSent(was view) *catalogv1.ListedTable {
 	entry := terms(was.entry)
-	entry.Listed = (entry.Listed || was.sent) && s.rules.withholds && !isToolsTable(was.name) && s.rules.tables().Matches(splitName(was.name))
+	entry.Listed = (was.sent || entry.Listed && !isToolsTable(was.name)) && s.rules.withholds && s.rules.tables().Matches(splitName(was.name))
 	return entry
 }
 
@@ -359,10 +467,9 @@ func (s *resolver) release(was view) *catalogv1.ListedTable {
 	if given == nil {
 		return s.keepSent(was)
 	}
-	was.sent = was.sent || was.table != nil && given.tables().Matches(splitName(name)) && was.entry.GetWaits() == ""
+	was.sent = was.sent || was.table != nil && given.tables().Matches(splitName(name)) && was.entry.GetWaits() == "" && !isToolsTable(name)
 	entry, own := s.keepSent(was), given.plain[name]
-	admitsAll := !s.rules.withholds && s.givesRules() && (s.Former.withholds || !slices.Equal(s.Former.spec.Where, s.rules.spec.Where))
-	if len(own) > 0 || given.tables().Spells(splitName(name)) || given.newTables().Spells(splitName(name)) || admitsAll {
+	if s.names(was) {
 		entry.Waits = ""
 	}
 	if slices.ContainsFunc(own, (*rule).hasList) {
@@ -381,50 +488,46 @@ func (s *resolver) release(was view) *catalogv1.ListedTable {
 	return entry
 }
 
-// encode stores an entry for each table that the rules alone do not decide, and for each that it must tell from others.
-func (s *resolver) encode(awaited []string) ([]byte, error) {
-	r := s.rules.At(s.end)
-	stored := &catalogv1.AllowList{Ts: s.end, Awaited: awaited}
-	if !r.Narrows() {
-		return compress(stored)
+// makeList gives s.rules their list. It has an entry for each table that the rules alone do not decide, and for each that it must tell from others.
+func (s *resolver) makeList(awaited []string) *list {
+	l, former := newList(), s.Former
+	r := s.rules.with(l)
+	if l.ts, l.openTS = s.end, former.list.openTS; (former.withholds || slices.ContainsFunc(former.all, (*rule).narrows)) && !r.sameRules(former) {
+		l.openTS = s.end
 	}
-	stored.SinceTs, r.list = s.start, newList()
+	if l.openTS <= s.HorizonTS {
+		l.openTS = 0
+	}
+	if s.rules = r; !r.Narrows() {
+		return l
+	}
+	l.since, l.commandTS, l.scansUntilTS = s.start, s.end, former.list.scansUntilTS
+	for _, key := range awaited {
+		l.awaited[key] = true
+	}
 	for name, entry := range s.Former.list.byName { // A name outlasts its table, which may be made anew.
-		if kept := s.release(view{name: name, entry: entry}); narrowsMore(kept) || kept.Listed && !r.permits(name) || len(entry.Columns) > 0 {
-			kept.Name, kept.Columns, r.list.byName[name] = name, entry.Columns, kept
+		kept := s.release(view{name: name, entry: entry})
+		if r.withholds { // Streams stop if its table comes back.
+			kept.Waits = ""
+		}
+		if narrowsMore(kept) || kept.Listed && !r.permits(name) || len(entry.Columns) > 0 {
+			kept.Name, kept.Columns, l.byName[name] = name, entry.Columns, kept
 		}
 	}
 	for _, version := range s.last {
 		v := r.under(version.table, version.entry)
 		entry, concerns := v.record(), version.isTracked || r.tables().Matches(splitName(v.name))
-		switch delete(r.list.byName, v.name); {
+		switch delete(l.byName, v.name); {
 		case v.sent && r.withholds, r.excludes(v.name), concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):
-			r.list.byName[v.name] = entry
+			l.byName[v.name] = entry
 		}
 	}
-	for _, version := range s.ended {
-		v, byName := r.under(version.table, version.entry), r.of(version.table)
-		entry := terms(version.entry)
-		if entry.Waits != skipped && v.sent == byName.sent && (!v.sent || v.reveals(byName)+byName.reveals(v) == "") {
-			continue
-		}
-		entry.Name, entry.Id, entry.SinceTs, entry.UntilTs = v.name, v.table.Id, version.since, version.until
-		stored.Past = append(stored.Past, entry)
+	for _, entry := range l.byName {
+		l.add(entry)
 	}
-	encode := func() ([]byte, error) {
-		stored.Tables = slices.SortedFunc(maps.Values(r.list.byName), func(a, b *catalogv1.ListedTable) int { return strings.Compare(a.Name, b.Name) })
-		return compress(stored)
-	}
-	if encoded, err := encode(); err == nil {
-		if stored.Former = s.earlier.before(s.start, min(maxFormerBytes, (maxListBytes-len(encoded))/2)); len(stored.Former) == 0 {
-			return encoded, nil
-		}
-		return compress(stored)
-	}
-	// These entries serve only after lost history.
-	maps.DeleteFunc(r.list.byName, func(name tableName, entry *catalogv1.ListedTable) bool { return r.permits(name) && !narrowsMore(entry) })
-	return encode()
+	s.settle(l, s.end)
+	return l
 }
 
 // narrowsMore reports whether an entry withholds anything that the rules of its name do not.

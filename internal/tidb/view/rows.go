@@ -3,8 +3,11 @@ package view
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/condition"
@@ -33,7 +36,14 @@ func (v view) bind(binder *condition.Binder) (tests []func([]row.Value) bool, _ 
 		if r.where == nil {
 			continue
 		}
-		test, err := binder.Bind(r.where, tested)
+		named := slices.Repeat([]*fairfeedv1.Column{{}}, len(tested))
+		for _, name := range r.where.Columns() {
+			if i := slices.Index(tested, r.column(name, v.table)); i >= 0 {
+				named[i] = proto.CloneOf(tested[i])
+				named[i].Name = name
+			}
+		}
+		test, err := binder.Bind(r.where, named)
 		if err != nil {
 			return nil, v.errorf("%w, so it does not suit --where %.100q", err, r.text)
 		}
@@ -61,8 +71,14 @@ func (v view) rows(binder *condition.Binder) (r *rows, err error) {
 			"if the condition suits only its later rows, seek to now with a snapshot", err)
 	}
 	if len(r.tests) > 0 {
-		t := v.table
-		r.decoder, err = row.NewDecoder(&fairfeedv1.Table{Database: t.Database, Name: t.Name, Handle: t.Handle, Indexes: t.Indexes, Columns: v.tested()})
+		t, tested := v.table, v.tested()
+		for i, column := range tested {
+			if column.Id == 0 { // No row has this id, so each gets the column's default.
+				tested[i] = proto.CloneOf(column)
+				tested[i].Id, tested[i].Name = math.MaxInt32-int64(i), ""
+			}
+		}
+		r.decoder, err = row.NewDecoder(&fairfeedv1.Table{Database: t.Database, Name: t.Name, Handle: t.Handle, Indexes: t.Indexes, Columns: tested})
 	}
 	return r, err
 }

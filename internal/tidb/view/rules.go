@@ -3,10 +3,10 @@
 // What is sent of a table follows from its name and definition, the rules, and an allow-list that only commands write.
 // So every stream that reaches a timestamp agrees on it. Four rules keep that safe:
 //
-//  1. If the rules withhold anything of a particular table, only the tables that are listed or permitted are sent.
+//  1. If the rules withhold anything, only the tables that are listed or permitted are sent.
 //  2. What is withheld stays so through DDLs. Where a table's name alone would say otherwise, streams stop (Check).
-//  3. A command takes the list past such DDLs, and sends more only of what it names (Resolve).
-//  4. Of an earlier version of a table, only what was sent at the time is sent, and what is still in a table that is (settle).
+//  3. A command takes the list past such DDLs. It sends more, or takes from a copy, only what it names (Resolve).
+//  4. A narrowing counts from the position, and a widening from the command (past.go).
 //
 // No error of this package has a value from a row.
 package view
@@ -39,7 +39,7 @@ type Spec struct {
 	Tables, Columns, Where, NewTables []string
 	// KeysOnly keeps just the columns of each primary key.
 	KeysOnly, StopsAtSwaps, DropsRenamed bool
-	// List is what Resolve has returned. Lineage is what the last release stored in its place.
+	// List is what Resolve has returned. Lineage is what catalog format 3 had in its place.
 	List, Lineage []byte
 }
 
@@ -50,11 +50,15 @@ type Rules struct {
 	// plain has those that name one table, and patterns the others.
 	plain    map[tableName][]*rule
 	patterns []*rule
-	// withheld accepts the tables that "!" rules name in full. newOutsiders is newTables without "*.*".
-	tables, withheld, newTables, newOutsiders func() *filter.Filter
-	// withholds says that some rule withholds from a particular table, so that only listed and permitted ones are sent.
+	// barred accepts the tables of "!" rules, and barredByName those that they name in full. newOutsiders is newTables without "*.*".
+	tables, barred, barredByName, newTables, newOutsiders func() *filter.Filter
+	// withholds says that only listed and permitted tables are sent.
 	withholds bool
+	// isLenient says that catalog format 4 has set the rules. Only those withheld then that name a table in full, or miss some table.
+	isLenient bool
 	list      *list
+	// rewoundTS is what RewoundFrom was given.
+	rewoundTS uint64
 	// ts is that of the definitions which it is given.
 	ts uint64
 	// suits says why a view's conditions cannot be tested.
@@ -68,6 +72,8 @@ type rule struct {
 	kept, leftOut   names
 	where           *condition.Condition
 	names           []name
+	// columns is PastCondition.columns.
+	columns map[string]*fairfeedv1.Column
 }
 
 // names is some columns. plain is in lower case.
@@ -91,8 +97,22 @@ func (n *names) has(name string) bool {
 	return n.plain[strings.ToLower(name)] || slices.ContainsFunc(n.patterns, func(p filter.Pattern) bool { return p.Matches(name) })
 }
 
-// Parse takes the rules for tables to be valid.
+// Parse returns stored rules. It takes those for tables to be valid.
 func Parse(spec Spec) (*Rules, error) {
+	rules, err := parse(spec, len(spec.List) == 0 || spec.List[0] != strictMark)
+	if err == nil {
+		rules.list, err = rules.decodeList()
+	}
+	return rules, err
+}
+
+// Propose returns the rules that a create or a change sets. They have no list until Resolve has made one.
+func Propose(spec Spec) (*Rules, error) {
+	spec.List, spec.Lineage = nil, nil
+	return parse(spec, false)
+}
+
+func parse(spec Spec, isLenient bool) (*Rules, error) {
 	if spec.KeysOnly && len(spec.Columns) > 0 {
 		return nil, errors.New("keys_only gives just the primary key; for other columns, drop it and list the key's among them")
 	}
@@ -100,10 +120,11 @@ func Parse(spec Spec) (*Rules, error) {
 	if size := len(strings.Join(texts, " ")); size > MaxBytes {
 		return nil, fmt.Errorf("%d bytes of rules for columns and rows are over the limit of %d", size, MaxBytes)
 	}
-	withheld, patterns := filter.Withheld(spec.Tables), 0
+	barred, byName, patterns := filter.Barred(spec.Tables), filter.BarredByName(spec.Tables), 0
 	rules := &Rules{
-		spec: spec, plain: make(map[tableName][]*rule), withholds: len(withheld) > 0, ts: math.MaxUint64, suits: newTrial(),
-		tables: lazyFilter(spec.Tables), withheld: lazyFilter(withheld), newTables: lazyFilter(spec.NewTables),
+		spec: spec, plain: make(map[tableName][]*rule), list: newList(), ts: math.MaxUint64, suits: newTrial(),
+		withholds: len(byName) > 0 || len(barred) > 0 && !isLenient, isLenient: isLenient,
+		tables: lazyFilter(spec.Tables), barred: lazyFilter(barred), barredByName: lazyFilter(byName), newTables: lazyFilter(spec.NewTables),
 		newOutsiders: lazyFilter(slices.DeleteFunc(slices.Clone(spec.NewTables), filter.IsEveryTable)),
 	}
 	followed := sync.OnceValue(func() [][2]filter.Pattern { return filter.Accepted(spec.Tables) })
@@ -116,7 +137,7 @@ func Parse(spec Spec) (*Rules, error) {
 			return nil, fmt.Errorf("the %s %.100q: %w", what, text, err)
 		}
 		r.names = r.listNames()
-		rules.withholds = rules.withholds || r.picksTables() && r.narrows() && slices.ContainsFunc(followed(), r.misses)
+		rules.withholds = rules.withholds || r.narrows() && (!isLenient || r.picksTables() && slices.ContainsFunc(followed(), r.misses))
 		if rules.all = append(rules.all, r); r.namesOneTable() {
 			table := joinName(r.database.Plain, r.table.Plain)
 			rules.plain[table] = append(rules.plain[table], r)
@@ -127,9 +148,7 @@ func Parse(spec Spec) (*Rules, error) {
 			return nil, fmt.Errorf("the rules for columns and rows may have at most %d patterns, counting one for each rule that names no table", MaxPatterns)
 		}
 	}
-	var err error
-	rules.list, err = rules.decodeList()
-	return rules, err
+	return rules, nil
 }
 
 func lazyFilter(rules []string) func() *filter.Filter {
@@ -210,8 +229,28 @@ func (r *rule) parseColumns(list string) error {
 	return nil
 }
 
-// Narrows reports whether the rules may withhold anything, and so need a list of tables.
-func (r *Rules) Narrows() bool { return len(r.all) > 0 || r.withholds }
+// Narrows reports whether the rules may withhold anything, or former ones may have, so that they need a list of tables.
+func (r *Rules) Narrows() bool { return r.hasRules() || r.list.openTS != 0 }
+
+func (r *Rules) hasRules() bool { return len(r.all) > 0 || r.withholds }
+
+// AdmitsByOldRule reports whether the rules let every new table in only because catalog format 4 has set them.
+func (r *Rules) AdmitsByOldRule() bool {
+	return r.isLenient && !r.withholds && (len(filter.Barred(r.spec.Tables)) > 0 || slices.ContainsFunc(r.all, (*rule).narrows))
+}
+
+func (r *Rules) with(l *list) *Rules {
+	rules := *r
+	rules.list = l
+	return &rules
+}
+
+// settledUpTo returns rules whose list or lineage answers up to ts, with no check of the DDLs.
+func (r *Rules) settledUpTo(ts uint64) *Rules {
+	l := *r.list
+	l.ts = ts
+	return r.with(&l)
+}
 
 // At returns the rules as they hold for the definitions at ts. Those from Parse hold for the latest.
 func (r *Rules) At(ts uint64) *Rules {

@@ -22,8 +22,10 @@ type Status struct {
 	Shadows []string
 	// Inherited has the tables and columns that are narrowed under another name than their own.
 	Inherited []string
-	// Skipped has the tables and columns that a replay lacks, each with the time until which it does.
+	// Skipped has the tables, columns and rows that a replay lacks, each with the time until which it does.
 	Skipped map[string]uint64
+	// Implied has the rules that a new subscription would need beside these, so as to withhold as much.
+	Implied Spec
 }
 
 // IsNotable reports whether Status says anything of a table that the rules for tables match.
@@ -34,7 +36,7 @@ func (r *Rules) IsNotable(table *fairfeedv1.Table) bool {
 
 // Status takes at least the notable ones among the tables that the rules for tables match now. isMatched finds any of those.
 func (r *Rules) Status(tables []*fairfeedv1.Table, isMatched func(database, table string) bool) Status {
-	status := Status{Skipped: make(map[string]uint64)}
+	status := Status{Skipped: r.list.lacks()}
 	// A user's own table may have a tool's name. Of the tables outside the rules, only the rules tell.
 	mayExist := func(name tableName) bool {
 		return isMatched(splitName(name)) || !r.tables().Matches(splitName(name)) && r.tables().Mentions(splitName(name))
@@ -43,9 +45,13 @@ func (r *Rules) Status(tables []*fairfeedv1.Table, isMatched func(database, tabl
 		switch v := r.of(table); {
 		case v.sent:
 			status.Inherited = append(status.Inherited, v.inherited()...)
+			status.Implied.imply(v, r.byName(table))
 		case isToolsTable(v.name) && v.entry.Waits == "" && findOriginal(v.name, mayExist) != "":
 			status.Shadows = append(status.Shadows, spell(v.name))
 		default:
+			if v.entry.Waits != "" {
+				status.Implied.Tables = append(status.Implied.Tables, "!"+spell(v.name))
+			}
 			status.Waiting = append(status.Waiting, Waiting{
 				table.Database, table.Name, cmp.Or(v.entry.Waits, "it is not on the list, and the rules withhold data that it may have"),
 				remedy + tableFlag("--add-table", v.name) + " to send it, or " + tableFlag("--remove-table", v.name),
@@ -57,16 +63,33 @@ func (r *Rules) Status(tables []*fairfeedv1.Table, isMatched func(database, tabl
 	})
 	for _, versions := range r.list.past {
 		for _, entry := range versions {
-			skip := func(what string) { status.Skipped[what] = max(status.Skipped[what], entry.UntilTs) }
-			if entry.Waits == skipped || !r.allows(entry.Name, entry) && !isToolsTable(entry.Name) {
-				skip(spell(entry.Name))
-			}
-			for _, column := range entry.Hides {
-				skip(spell(entry.Name) + "." + filter.Quote(column))
+			if !r.allows(entry.Name, entry) && !isToolsTable(entry.Name) {
+				status.Skipped[spell(entry.Name)] = max(status.Skipped[spell(entry.Name)], entry.UntilTs)
 			}
 		}
 	}
 	return status
+}
+
+// imply adds the rules that give a table of that name what v has, where it would have only own.
+func (s *Spec) imply(v, own view) {
+	var items []string
+	if leftOut := v.leftOut(); slices.ContainsFunc(slices.Concat(v.groups[1:]...), (*rule).hasList) {
+		for _, column := range v.allColumns() {
+			if leftOut[strings.ToLower(column.Name)] == "" {
+				items = append(items, filter.Quote(column.Name))
+			}
+		}
+	}
+	for _, name := range own.revealedColumns(v) {
+		items = append(items, "!"+filter.Quote(name))
+	}
+	if len(items) > 0 {
+		s.Columns = append(s.Columns, spell(v.name)+": "+strings.Join(items, ", "))
+	}
+	for _, condition := range filter.Without(v.conditions(), own.conditions()) {
+		s.Where = append(s.Where, spell(v.name)+": "+condition)
+	}
 }
 
 func (v view) inherited() (names []string) {

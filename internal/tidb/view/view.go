@@ -18,6 +18,8 @@ type view struct {
 	table *fairfeedv1.Table
 	name  tableName
 	entry *catalogv1.ListedTable
+	// past, if set, holds in the place of the rules.
+	past *verdict
 	// allowed says that its values may be sent, and sent that they are: the rules for tables match it too.
 	allowed, sent bool
 	// shadowOf is set if it is allowed only as the shadow table of that one, whose rules it has.
@@ -29,7 +31,21 @@ type view struct {
 }
 
 // of returns a table as the list has it.
-func (r *Rules) of(table *fairfeedv1.Table) view { return r.under(table, r.entryOf(table)) }
+func (r *Rules) of(table *fairfeedv1.Table) view {
+	for _, p := range r.list.verdicts[table.Id] {
+		if p.since <= r.ts && r.ts < p.until {
+			return r.held(table, p)
+		}
+	}
+	return r.under(table, r.entryOf(table))
+}
+
+// held returns a table under a verdict.
+func (r *Rules) held(table *fairfeedv1.Table, p *verdict) view {
+	v := view{table: table, name: nameOf(table), entry: noEntry, past: p, keysOnly: r.spec.KeysOnly, allowed: p.table == tableAllowed, rules: p.tests}
+	v.sent = v.allowed && r.tables().Matches(splitName(v.name))
+	return v
+}
 
 // under returns a table with the rules that its name and an entry give it.
 func (r *Rules) under(table *fairfeedv1.Table, entry *catalogv1.ListedTable) view {
@@ -40,12 +56,17 @@ func (r *Rules) under(table *fairfeedv1.Table, entry *catalogv1.ListedTable) vie
 	} else if original := r.originalOf(v.name); original != "" && shadow.MatchString(v.name) && entry.Waits == "" {
 		v.allowed, v.shadowOf, own = true, original, r.named(original)
 	}
+	return r.narrow(v, own)
+}
+
+// narrow gives v some rules, and those that its entry has inherited.
+func (r *Rules) narrow(v view, own []*rule) view {
 	v.rules, v.groups = slices.Clone(own), [][]*rule{own}
-	for _, other := range entry.ColumnsOf {
+	for _, other := range v.entry.ColumnsOf {
 		group := only(r.named(other), (*rule).picksColumns)
 		v.rules, v.groups = append(v.rules, group...), append(v.groups, group)
 	}
-	for _, other := range entry.WhereOf {
+	for _, other := range v.entry.WhereOf {
 		v.rules = append(v.rules, only(r.named(other), (*rule).picksRows)...)
 	}
 	return v
@@ -55,9 +76,18 @@ func (r *Rules) allows(name tableName, entry *catalogv1.ListedTable) bool {
 	return entry.GetWaits() == "" && !r.excludes(name) && (entry.GetListed() || r.permits(name))
 }
 
-// excludes reports whether a "!" rule withholds the table of that very name.
+// bars reports whether a "!" rule leaves out a table of that name.
+func (r *Rules) bars(name tableName) bool {
+	return r.barred().Matches(splitName(name)) && !r.tables().Matches(splitName(name))
+}
+
+// excludes reports whether such a rule withholds it.
 func (r *Rules) excludes(name tableName) bool {
-	return r.withholds && r.withheld().Matches(splitName(name)) && !r.tables().Matches(splitName(name))
+	return r.withholds && r.bars(name) && (!r.isLenient || r.excludesByName(name))
+}
+
+func (r *Rules) excludesByName(name tableName) bool {
+	return r.barredByName().Matches(splitName(name)) && !r.tables().Matches(splitName(name))
 }
 
 // permits reports whether the rules allow any table of that name, with no word from the list.
@@ -108,7 +138,7 @@ func (v view) lists(name string) bool {
 // leftOutAs returns the name under which the rules leave out a column, or "".
 func (v view) leftOutAs(column *fairfeedv1.Column) string {
 	name := strings.ToLower(column.Name)
-	if !v.keeps(name) || slices.Contains(v.entry.Hides, name) {
+	if !v.keeps(name) {
 		return name
 	}
 	for _, alias := range v.entry.Aliases {
@@ -119,21 +149,34 @@ func (v view) leftOutAs(column *fairfeedv1.Column) string {
 	return ""
 }
 
-func (v view) isWhole() bool { return len(v.rules) == 0 && !v.keysOnly && len(v.entry.GetHides()) == 0 }
+func (v view) isWhole() bool {
+	return len(v.rules) == 0 && !v.keysOnly && (v.past == nil || len(v.past.hides) == 0)
+}
 
 // leftOut maps those columns' lower-case names to the names for which they are left out.
-// A generated column goes with any that it uses, unless it is stored and asked for by name.
 func (v view) leftOut() map[string]string {
 	if v.isWhole() {
 		return nil
 	}
-	names, columns := make(map[string]string), v.allColumns()
-	for _, column := range columns {
+	names := make(map[string]string)
+	if v.past != nil {
+		for _, name := range v.past.hides {
+			names[name] = name
+		}
+		return names
+	}
+	for _, column := range v.allColumns() {
 		if as := v.leftOutAs(column); as != "" {
 			names[strings.ToLower(column.Name)] = as
 		}
 	}
+	return v.withGenerated(names)
+}
+
+// withGenerated adds to some columns the generated ones that use them, but for one that is stored and asked for by name.
+func (v view) withGenerated(names map[string]string) map[string]string {
 	// One generated column may use another that precedes it.
+	columns := v.allColumns()
 	slices.SortFunc(columns, byPosition)
 	for _, column := range columns {
 		name, as := strings.ToLower(column.Name), mentioned(column.GeneratedExpression, names)
@@ -206,7 +249,7 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 	if p := table.Partitioning; mentions(p.GetExpression(), leftOut) || slices.ContainsFunc(p.GetColumns(), gone) {
 		table.Partitioning = &fairfeedv1.Partitioning{Partitions: p.Partitions}
 		for _, partition := range p.Partitions {
-			partition.Values = ""
+			partition.Name, partition.Values = "", ""
 		}
 	}
 	return table, nil
@@ -250,17 +293,37 @@ func (v view) revealedColumns(other view) (names []string) {
 	return names
 }
 
-// tested returns the columns that its conditions name.
+// tested returns the columns that its conditions name. One that the table lacks has no id.
 func (v view) tested() []*fairfeedv1.Column { return v.testedIn(v.table) }
 
 func (v view) testedIn(table *fairfeedv1.Table) (columns []*fairfeedv1.Column) {
-	for _, column := range table.Columns {
-		isNamed := func(name string) bool { return strings.EqualFold(name, column.Name) }
-		if slices.ContainsFunc(v.rules, func(r *rule) bool { return r.where != nil && slices.ContainsFunc(r.where.Columns(), isNamed) }) {
-			columns = append(columns, column)
+	for _, r := range only(v.rules, (*rule).picksRows) {
+		for _, name := range r.where.Columns() {
+			if column := r.column(name, table); column != nil && !slices.Contains(columns, column) {
+				columns = append(columns, column)
+			}
 		}
 	}
 	return columns
+}
+
+// column returns the one that r's condition means by a name, or nil.
+func (r *rule) column(name string, table *fairfeedv1.Table) *fairfeedv1.Column {
+	other := r.columns[strings.ToLower(name)]
+	if other == nil {
+		return columnNamed(name, table)
+	}
+	if i := slices.IndexFunc(table.Columns, func(column *fairfeedv1.Column) bool { return sameID(column, other) }); i >= 0 {
+		return table.Columns[i]
+	}
+	return other
+}
+
+func columnNamed(name string, table *fairfeedv1.Table) *fairfeedv1.Column {
+	if i := slices.IndexFunc(table.Columns, func(column *fairfeedv1.Column) bool { return strings.EqualFold(name, column.Name) }); i >= 0 {
+		return table.Columns[i]
+	}
+	return nil
 }
 
 // testsOthersIn reports whether its conditions would test some other column in another version of its table. A converted one is the same.

@@ -41,7 +41,7 @@ func specOf(text string) Spec {
 
 // resolve returns the rules that a command sets at the end of some steps. former is nil for a create.
 func resolve(spec Spec, command Command, steps ...Step) (*Rules, error) {
-	rules, err := Parse(spec)
+	rules, err := Propose(spec)
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +67,10 @@ func listing(tables ...*fairfeedv1.Table) Step {
 func open(t testing.TB, text string, table *fairfeedv1.Table) (*Stream, *fairfeedv1.Table) {
 	spec := specOf(text)
 	spec.NewTables = []string{"*.*"}
-	rules, err := Parse(spec)
+	rules, err := Propose(spec)
 	if err != nil {
 		t.Fatal(err)
 	}
-	rules.list.lineage = nil // It has no list, and needs none.
 	s := NewStream(rules, false)
 	created, err := s.Alter(1, listing(table).Changes)
 	if err != nil {
@@ -81,7 +80,7 @@ func open(t testing.TB, text string, table *fairfeedv1.Table) (*Stream, *fairfee
 }
 
 func TestNothingInADefinitionRefersToAColumnThatIsLeftOut(t *testing.T) {
-	whole := users(t, "handle:", `partitioning {method: LIST columns: "SSN" partitions {id: 8 values: "IN ('a')"}} handle:`, "position: 3", `position: 3 generated_expression: "ssn"`)
+	whole := users(t, "handle:", `partitioning {method: LIST columns: "SSN" partitions {id: 8 name: "p_a" values: "IN ('a')"}} handle:`, "position: 3", `position: 3 generated_expression: "ssn"`)
 	want := users(t, "handle:", `partitioning {partitions {id: 8}} handle:`, "position: 3", "position: 1")
 	want.Columns, want.VirtualColumns, want.Indexes = append(want.Columns[:1], want.Columns[2]), nil, want.Indexes[:1]
 	for _, text := range []string{"*, age, !ssn", "id, AGE", "id;age", "shop.users: *, age, !s?n", "!/^s/;*, age, ssn", "`shop`.u*:`id`,a*,age;other.users: !age"} {
@@ -92,8 +91,7 @@ func TestNothingInADefinitionRefersToAColumnThatIsLeftOut(t *testing.T) {
 }
 
 func TestRulesThatAreWrongOrDoNotSuitAreRefused(t *testing.T) {
-	former, _ := Parse(specOf("shop.gone: !old;!old"))
-	former.list.lineage = nil
+	former, _ := Propose(specOf("shop.gone: !old;!old|||shop.*"))
 	for text, want := range map[string]string{
 		"!sn": `no table of theirs has a column "sn"`, "shop.user: !ssn": "names no table", "!sn*;shop.user*: !x*;!old;shop.gone: a": "<nil>",
 		"shpo.*: !ssn": "names no table", "*.usres: !ssn": "names no table", "|shpo.*: age = 1": "names no table", "shpo.u*: id": "names no table",
@@ -106,7 +104,7 @@ func TestRulesThatAreWrongOrDoNotSuitAreRefused(t *testing.T) {
 		"|age = 'x'": "takes a number", "|ssn = 1": "takes a string", "|ssn = age": "differ in type",
 		"|" + strings.Repeat("(", 100_000): "limit of 100", strings.Repeat("a", MaxBytes+1): "over the limit", strings.Repeat("a*,", MaxPatterns) + "id": "at most",
 	} {
-		_, err := resolve(specOf(text), Command{Former: former, CheckedTS: 1}, listing(users(t)))
+		_, err := resolve(specOf(text), Command{Former: former, CheckedTS: 1, PositionTS: 1}, listing(users(t)))
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.50s: got %v, want %s", text, err, want)
 		}

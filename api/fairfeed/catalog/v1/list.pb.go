@@ -7,6 +7,7 @@
 package catalogv1
 
 import (
+	v1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -21,7 +22,111 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AllowList_Origin int32
+
+const (
+	// No list answers for the time before this one, unless it is a former one.
+	AllowList_ORIGIN_UNSPECIFIED AllowList_Origin = 0
+	// Nothing was withheld before it.
+	AllowList_ORIGIN_OPEN AllowList_Origin = 1
+	// It is from a release that kept no former lists.
+	AllowList_ORIGIN_UNRECORDED AllowList_Origin = 2
+)
+
+// Enum value maps for AllowList_Origin.
+var (
+	AllowList_Origin_name = map[int32]string{
+		0: "ORIGIN_UNSPECIFIED",
+		1: "ORIGIN_OPEN",
+		2: "ORIGIN_UNRECORDED",
+	}
+	AllowList_Origin_value = map[string]int32{
+		"ORIGIN_UNSPECIFIED": 0,
+		"ORIGIN_OPEN":        1,
+		"ORIGIN_UNRECORDED":  2,
+	}
+)
+
+func (x AllowList_Origin) Enum() *AllowList_Origin {
+	p := new(AllowList_Origin)
+	*p = x
+	return p
+}
+
+func (x AllowList_Origin) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AllowList_Origin) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_catalog_v1_list_proto_enumTypes[0].Descriptor()
+}
+
+func (AllowList_Origin) Type() protoreflect.EnumType {
+	return &file_fairfeed_catalog_v1_list_proto_enumTypes[0]
+}
+
+func (x AllowList_Origin) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AllowList_Origin.Descriptor instead.
+func (AllowList_Origin) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{0, 0}
+}
+
+type Verdict_Table int32
+
+const (
+	Verdict_TABLE_UNSPECIFIED Verdict_Table = 0
+	Verdict_TABLE_WITHHELD    Verdict_Table = 1
+	// It had gone before any command saw it. One that names it sends it.
+	Verdict_TABLE_UNSEEN Verdict_Table = 2
+)
+
+// Enum value maps for Verdict_Table.
+var (
+	Verdict_Table_name = map[int32]string{
+		0: "TABLE_UNSPECIFIED",
+		1: "TABLE_WITHHELD",
+		2: "TABLE_UNSEEN",
+	}
+	Verdict_Table_value = map[string]int32{
+		"TABLE_UNSPECIFIED": 0,
+		"TABLE_WITHHELD":    1,
+		"TABLE_UNSEEN":      2,
+	}
+)
+
+func (x Verdict_Table) Enum() *Verdict_Table {
+	p := new(Verdict_Table)
+	*p = x
+	return p
+}
+
+func (x Verdict_Table) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict_Table) Descriptor() protoreflect.EnumDescriptor {
+	return file_fairfeed_catalog_v1_list_proto_enumTypes[1].Descriptor()
+}
+
+func (Verdict_Table) Type() protoreflect.EnumType {
+	return &file_fairfeed_catalog_v1_list_proto_enumTypes[1]
+}
+
+func (x Verdict_Table) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict_Table.Descriptor instead.
+func (Verdict_Table) EnumDescriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // What a command has resolved a subscription's rules to. It is stored compressed with DEFLATE.
+// Catalog format 5 adds the fields from 7 on. A list that may need them begins with a byte that begins no DEFLATE stream:
+// 0xff, or 0xfe if its rules are lenient.
 // Names are in lower case. A table's is that of its database, a zero byte, and its own.
 type AllowList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -31,12 +136,25 @@ type AllowList struct {
 	SinceTs uint64 `protobuf:"varint,2,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	// By name. Each holds for whichever table has that name.
 	Tables []*ListedTable `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	// The versions of tables from before ts for which something else holds than their name says.
+	// What format 4 had in the place of verdicts.
 	Past []*ListedTable `protobuf:"bytes,4,rep,name=past,proto3" json:"past,omitempty"`
 	// The names in the rules that could not be checked, since their tables were yet to come.
 	Awaited []string `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	// The rules and lists that answered before since_ts, latest first. A replay from then sends what they did.
-	Former        []*FormerRules `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`
+	// With UNRECORDED: since then, no table has had a name that is allowed and anything that was withheld.
+	TrustedTs uint64 `protobuf:"varint,6,opt,name=trusted_ts,json=trustedTs,proto3" json:"trusted_ts,omitempty"`
+	// When the command saw the tables. What it newly withholds of them is withheld of their past too.
+	CommandTs uint64 `protobuf:"varint,7,opt,name=command_ts,json=commandTs,proto3" json:"command_ts,omitempty"`
+	// The times before the command at which something else holds for a table than its name says.
+	Verdicts []*Verdict `protobuf:"bytes,8,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The texts of the verdicts' conditions.
+	Conditions []string `protobuf:"bytes,9,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// The lists that it has replaced, latest first, as far back as a stream can begin.
+	Former []*FormerList    `protobuf:"bytes,10,rep,name=former,proto3" json:"former,omitempty"`
+	Origin AllowList_Origin `protobuf:"varint,11,opt,name=origin,proto3,enum=fairfeed.catalog.v1.AllowList_Origin" json:"origin,omitempty"`
+	// If its rules withhold nothing: since when none have.
+	OpenTs uint64 `protobuf:"varint,12,opt,name=open_ts,json=openTs,proto3" json:"open_ts,omitempty"`
+	// Streams scan what the commands up to then have newly sent, since an exact snapshot would have missed that.
+	ScansUntilTs  uint64 `protobuf:"varint,13,opt,name=scans_until_ts,json=scansUntilTs,proto3" json:"scans_until_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,42 +224,91 @@ func (x *AllowList) GetAwaited() []string {
 	return nil
 }
 
-func (x *AllowList) GetFormer() []*FormerRules {
+func (x *AllowList) GetTrustedTs() uint64 {
+	if x != nil {
+		return x.TrustedTs
+	}
+	return 0
+}
+
+func (x *AllowList) GetCommandTs() uint64 {
+	if x != nil {
+		return x.CommandTs
+	}
+	return 0
+}
+
+func (x *AllowList) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *AllowList) GetConditions() []string {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *AllowList) GetFormer() []*FormerList {
 	if x != nil {
 		return x.Former
 	}
 	return nil
 }
 
-type FormerRules struct {
+func (x *AllowList) GetOrigin() AllowList_Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return AllowList_ORIGIN_UNSPECIFIED
+}
+
+func (x *AllowList) GetOpenTs() uint64 {
+	if x != nil {
+		return x.OpenTs
+	}
+	return 0
+}
+
+func (x *AllowList) GetScansUntilTs() uint64 {
+	if x != nil {
+		return x.ScansUntilTs
+	}
+	return 0
+}
+
+type FormerList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// They answer from then until the next ones do.
-	SinceTs   uint64   `protobuf:"varint,1,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
-	Tables    []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
-	Columns   []string `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
-	Where     []string `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`
-	NewTables []string `protobuf:"bytes,5,rep,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
-	// A compressed AllowList with no former rules of its own, or else a compressed Lineage.
-	List          []byte `protobuf:"bytes,6,opt,name=list,proto3" json:"list,omitempty"`
-	Lineage       []byte `protobuf:"bytes,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Its rules, unless they are those of the next later list.
+	Tables    []string `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	Columns   []string `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	Where     []string `protobuf:"bytes,3,rep,name=where,proto3" json:"where,omitempty"`
+	NewTables []string `protobuf:"bytes,4,rep,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
+	// Its rules were read as in format 4: only those withheld that name a table in full, or miss some table.
+	IsLenient bool `protobuf:"varint,5,opt,name=is_lenient,json=isLenient,proto3" json:"is_lenient,omitempty"`
+	// Its tables are only those for which the next later list has other terms.
+	List          *AllowList `protobuf:"bytes,6,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FormerRules) Reset() {
-	*x = FormerRules{}
+func (x *FormerList) Reset() {
+	*x = FormerList{}
 	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FormerRules) String() string {
+func (x *FormerList) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FormerRules) ProtoMessage() {}
+func (*FormerList) ProtoMessage() {}
 
-func (x *FormerRules) ProtoReflect() protoreflect.Message {
+func (x *FormerList) ProtoReflect() protoreflect.Message {
 	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -153,56 +320,199 @@ func (x *FormerRules) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FormerRules.ProtoReflect.Descriptor instead.
-func (*FormerRules) Descriptor() ([]byte, []int) {
+// Deprecated: Use FormerList.ProtoReflect.Descriptor instead.
+func (*FormerList) Descriptor() ([]byte, []int) {
 	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *FormerRules) GetSinceTs() uint64 {
-	if x != nil {
-		return x.SinceTs
-	}
-	return 0
-}
-
-func (x *FormerRules) GetTables() []string {
+func (x *FormerList) GetTables() []string {
 	if x != nil {
 		return x.Tables
 	}
 	return nil
 }
 
-func (x *FormerRules) GetColumns() []string {
+func (x *FormerList) GetColumns() []string {
 	if x != nil {
 		return x.Columns
 	}
 	return nil
 }
 
-func (x *FormerRules) GetWhere() []string {
+func (x *FormerList) GetWhere() []string {
 	if x != nil {
 		return x.Where
 	}
 	return nil
 }
 
-func (x *FormerRules) GetNewTables() []string {
+func (x *FormerList) GetNewTables() []string {
 	if x != nil {
 		return x.NewTables
 	}
 	return nil
 }
 
-func (x *FormerRules) GetList() []byte {
+func (x *FormerList) GetIsLenient() bool {
+	if x != nil {
+		return x.IsLenient
+	}
+	return false
+}
+
+func (x *FormerList) GetList() *AllowList {
 	if x != nil {
 		return x.List
 	}
 	return nil
 }
 
-func (x *FormerRules) GetLineage() []byte {
+// What is sent of some tables from since_ts, and until until_ts, whatever the rules say.
+type Verdict struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	SinceTs uint64                 `protobuf:"varint,1,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	UntilTs uint64                 `protobuf:"varint,2,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
+	// Their ids, each less the one before it.
+	IdSteps []int64       `protobuf:"zigzag64,3,rep,packed,name=id_steps,json=idSteps,proto3" json:"id_steps,omitempty"`
+	Table   Verdict_Table `protobuf:"varint,4,opt,name=table,proto3,enum=fairfeed.catalog.v1.Verdict_Table" json:"table,omitempty"`
+	// The columns that are left out.
+	Hides      []string         `protobuf:"bytes,5,rep,name=hides,proto3" json:"hides,omitempty"`
+	Conditions []*PastCondition `protobuf:"bytes,6,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// What statuses must name, since it was allowed then and no rule names it.
+	Lacks         []string `protobuf:"bytes,7,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
 	if x != nil {
-		return x.Lineage
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Verdict) GetSinceTs() uint64 {
+	if x != nil {
+		return x.SinceTs
+	}
+	return 0
+}
+
+func (x *Verdict) GetUntilTs() uint64 {
+	if x != nil {
+		return x.UntilTs
+	}
+	return 0
+}
+
+func (x *Verdict) GetIdSteps() []int64 {
+	if x != nil {
+		return x.IdSteps
+	}
+	return nil
+}
+
+func (x *Verdict) GetTable() Verdict_Table {
+	if x != nil {
+		return x.Table
+	}
+	return Verdict_TABLE_UNSPECIFIED
+}
+
+func (x *Verdict) GetHides() []string {
+	if x != nil {
+		return x.Hides
+	}
+	return nil
+}
+
+func (x *Verdict) GetConditions() []*PastCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *Verdict) GetLacks() []string {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
+type PastCondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its place in AllowList.conditions.
+	Text uint32 `protobuf:"varint,1,opt,name=text,proto3" json:"text,omitempty"`
+	// The columns that had another name then, with only their ids, and those that were yet to come, with all but an id.
+	Columns       map[string]*v1.Column `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastCondition) Reset() {
+	*x = PastCondition{}
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastCondition) ProtoMessage() {}
+
+func (x *PastCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastCondition.ProtoReflect.Descriptor instead.
+func (*PastCondition) Descriptor() ([]byte, []int) {
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PastCondition) GetText() uint32 {
+	if x != nil {
+		return x.Text
+	}
+	return 0
+}
+
+func (x *PastCondition) GetColumns() map[string]*v1.Column {
+	if x != nil {
+		return x.Columns
 	}
 	return nil
 }
@@ -225,17 +535,15 @@ type ListedTable struct {
 	// Its stored columns, if some are withheld.
 	Columns []*ListedColumn `protobuf:"bytes,9,rep,name=columns,proto3" json:"columns,omitempty"`
 	// For a past version: when it began, and when the next one did.
-	SinceTs uint64 `protobuf:"varint,10,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
-	UntilTs uint64 `protobuf:"varint,11,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
-	// For a past version: the columns that are left out whatever the rules say, in lower case.
-	Hides         []string `protobuf:"bytes,12,rep,name=hides,proto3" json:"hides,omitempty"`
+	SinceTs       uint64 `protobuf:"varint,10,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
+	UntilTs       uint64 `protobuf:"varint,11,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedTable) Reset() {
 	*x = ListedTable{}
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +555,7 @@ func (x *ListedTable) String() string {
 func (*ListedTable) ProtoMessage() {}
 
 func (x *ListedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[2]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +568,7 @@ func (x *ListedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedTable.ProtoReflect.Descriptor instead.
 func (*ListedTable) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListedTable) GetName() string {
@@ -340,13 +648,6 @@ func (x *ListedTable) GetUntilTs() uint64 {
 	return 0
 }
 
-func (x *ListedTable) GetHides() []string {
-	if x != nil {
-		return x.Hides
-	}
-	return nil
-}
-
 // A column is withheld while the rules would withhold one of the name `as`.
 type ColumnAlias struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -358,7 +659,7 @@ type ColumnAlias struct {
 
 func (x *ColumnAlias) Reset() {
 	*x = ColumnAlias{}
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +671,7 @@ func (x *ColumnAlias) String() string {
 func (*ColumnAlias) ProtoMessage() {}
 
 func (x *ColumnAlias) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[3]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +684,7 @@ func (x *ColumnAlias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnAlias.ProtoReflect.Descriptor instead.
 func (*ColumnAlias) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ColumnAlias) GetColumn() string {
@@ -410,7 +711,7 @@ type ListedColumn struct {
 
 func (x *ListedColumn) Reset() {
 	*x = ListedColumn{}
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +723,7 @@ func (x *ListedColumn) String() string {
 func (*ListedColumn) ProtoMessage() {}
 
 func (x *ListedColumn) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[4]
+	mi := &file_fairfeed_catalog_v1_list_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +736,7 @@ func (x *ListedColumn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedColumn.ProtoReflect.Descriptor instead.
 func (*ListedColumn) Descriptor() ([]byte, []int) {
-	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_catalog_v1_list_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListedColumn) GetId() int64 {
@@ -456,23 +757,60 @@ var File_fairfeed_catalog_v1_list_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\"\x80\x02\n" +
+	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xd9\x04\n" +
 	"\tAllowList\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x19\n" +
 	"\bsince_ts\x18\x02 \x01(\x04R\asinceTs\x128\n" +
 	"\x06tables\x18\x03 \x03(\v2 .fairfeed.catalog.v1.ListedTableR\x06tables\x124\n" +
 	"\x04past\x18\x04 \x03(\v2 .fairfeed.catalog.v1.ListedTableR\x04past\x12\x18\n" +
-	"\aawaited\x18\x05 \x03(\tR\aawaited\x128\n" +
-	"\x06former\x18\a \x03(\v2 .fairfeed.catalog.v1.FormerRulesR\x06formerJ\x04\b\x06\x10\a\"\xbd\x01\n" +
-	"\vFormerRules\x12\x19\n" +
-	"\bsince_ts\x18\x01 \x01(\x04R\asinceTs\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x18\n" +
-	"\acolumns\x18\x03 \x03(\tR\acolumns\x12\x14\n" +
-	"\x05where\x18\x04 \x03(\tR\x05where\x12\x1d\n" +
+	"\aawaited\x18\x05 \x03(\tR\aawaited\x12\x1d\n" +
 	"\n" +
-	"new_tables\x18\x05 \x03(\tR\tnewTables\x12\x12\n" +
-	"\x04list\x18\x06 \x01(\fR\x04list\x12\x18\n" +
-	"\alineage\x18\a \x01(\fR\alineage\"\x87\x03\n" +
+	"trusted_ts\x18\x06 \x01(\x04R\ttrustedTs\x12\x1d\n" +
+	"\n" +
+	"command_ts\x18\a \x01(\x04R\tcommandTs\x128\n" +
+	"\bverdicts\x18\b \x03(\v2\x1c.fairfeed.catalog.v1.VerdictR\bverdicts\x12\x1e\n" +
+	"\n" +
+	"conditions\x18\t \x03(\tR\n" +
+	"conditions\x127\n" +
+	"\x06former\x18\n" +
+	" \x03(\v2\x1f.fairfeed.catalog.v1.FormerListR\x06former\x12=\n" +
+	"\x06origin\x18\v \x01(\x0e2%.fairfeed.catalog.v1.AllowList.OriginR\x06origin\x12\x17\n" +
+	"\aopen_ts\x18\f \x01(\x04R\x06openTs\x12$\n" +
+	"\x0escans_until_ts\x18\r \x01(\x04R\fscansUntilTs\"H\n" +
+	"\x06Origin\x12\x16\n" +
+	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vORIGIN_OPEN\x10\x01\x12\x15\n" +
+	"\x11ORIGIN_UNRECORDED\x10\x02\"\xc6\x01\n" +
+	"\n" +
+	"FormerList\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns\x12\x14\n" +
+	"\x05where\x18\x03 \x03(\tR\x05where\x12\x1d\n" +
+	"\n" +
+	"new_tables\x18\x04 \x03(\tR\tnewTables\x12\x1d\n" +
+	"\n" +
+	"is_lenient\x18\x05 \x01(\bR\tisLenient\x122\n" +
+	"\x04list\x18\x06 \x01(\v2\x1e.fairfeed.catalog.v1.AllowListR\x04list\"\xca\x02\n" +
+	"\aVerdict\x12\x19\n" +
+	"\bsince_ts\x18\x01 \x01(\x04R\asinceTs\x12\x19\n" +
+	"\buntil_ts\x18\x02 \x01(\x04R\auntilTs\x12\x19\n" +
+	"\bid_steps\x18\x03 \x03(\x12R\aidSteps\x128\n" +
+	"\x05table\x18\x04 \x01(\x0e2\".fairfeed.catalog.v1.Verdict.TableR\x05table\x12\x14\n" +
+	"\x05hides\x18\x05 \x03(\tR\x05hides\x12B\n" +
+	"\n" +
+	"conditions\x18\x06 \x03(\v2\".fairfeed.catalog.v1.PastConditionR\n" +
+	"conditions\x12\x14\n" +
+	"\x05lacks\x18\a \x03(\tR\x05lacks\"D\n" +
+	"\x05Table\x12\x15\n" +
+	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eTABLE_WITHHELD\x10\x01\x12\x10\n" +
+	"\fTABLE_UNSEEN\x10\x02\"\xbf\x01\n" +
+	"\rPastCondition\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\rR\x04text\x12I\n" +
+	"\acolumns\x18\x02 \x03(\v2/.fairfeed.catalog.v1.PastCondition.ColumnsEntryR\acolumns\x1aO\n" +
+	"\fColumnsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.fairfeed.v1.ColumnR\x05value:\x028\x01\"\xf1\x02\n" +
 	"\vListedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x14\n" +
@@ -486,8 +824,7 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\acolumns\x18\t \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\acolumns\x12\x19\n" +
 	"\bsince_ts\x18\n" +
 	" \x01(\x04R\asinceTs\x12\x19\n" +
-	"\buntil_ts\x18\v \x01(\x04R\auntilTs\x12\x14\n" +
-	"\x05hides\x18\f \x03(\tR\x05hides\"5\n" +
+	"\buntil_ts\x18\v \x01(\x04R\auntilTs\"5\n" +
 	"\vColumnAlias\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x0e\n" +
 	"\x02as\x18\x02 \x01(\tR\x02as\"2\n" +
@@ -507,25 +844,39 @@ func file_fairfeed_catalog_v1_list_proto_rawDescGZIP() []byte {
 	return file_fairfeed_catalog_v1_list_proto_rawDescData
 }
 
-var file_fairfeed_catalog_v1_list_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fairfeed_catalog_v1_list_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fairfeed_catalog_v1_list_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fairfeed_catalog_v1_list_proto_goTypes = []any{
-	(*AllowList)(nil),    // 0: fairfeed.catalog.v1.AllowList
-	(*FormerRules)(nil),  // 1: fairfeed.catalog.v1.FormerRules
-	(*ListedTable)(nil),  // 2: fairfeed.catalog.v1.ListedTable
-	(*ColumnAlias)(nil),  // 3: fairfeed.catalog.v1.ColumnAlias
-	(*ListedColumn)(nil), // 4: fairfeed.catalog.v1.ListedColumn
+	(AllowList_Origin)(0), // 0: fairfeed.catalog.v1.AllowList.Origin
+	(Verdict_Table)(0),    // 1: fairfeed.catalog.v1.Verdict.Table
+	(*AllowList)(nil),     // 2: fairfeed.catalog.v1.AllowList
+	(*FormerList)(nil),    // 3: fairfeed.catalog.v1.FormerList
+	(*Verdict)(nil),       // 4: fairfeed.catalog.v1.Verdict
+	(*PastCondition)(nil), // 5: fairfeed.catalog.v1.PastCondition
+	(*ListedTable)(nil),   // 6: fairfeed.catalog.v1.ListedTable
+	(*ColumnAlias)(nil),   // 7: fairfeed.catalog.v1.ColumnAlias
+	(*ListedColumn)(nil),  // 8: fairfeed.catalog.v1.ListedColumn
+	nil,                   // 9: fairfeed.catalog.v1.PastCondition.ColumnsEntry
+	(*v1.Column)(nil),     // 10: fairfeed.v1.Column
 }
 var file_fairfeed_catalog_v1_list_proto_depIdxs = []int32{
-	2, // 0: fairfeed.catalog.v1.AllowList.tables:type_name -> fairfeed.catalog.v1.ListedTable
-	2, // 1: fairfeed.catalog.v1.AllowList.past:type_name -> fairfeed.catalog.v1.ListedTable
-	1, // 2: fairfeed.catalog.v1.AllowList.former:type_name -> fairfeed.catalog.v1.FormerRules
-	3, // 3: fairfeed.catalog.v1.ListedTable.aliases:type_name -> fairfeed.catalog.v1.ColumnAlias
-	4, // 4: fairfeed.catalog.v1.ListedTable.columns:type_name -> fairfeed.catalog.v1.ListedColumn
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6,  // 0: fairfeed.catalog.v1.AllowList.tables:type_name -> fairfeed.catalog.v1.ListedTable
+	6,  // 1: fairfeed.catalog.v1.AllowList.past:type_name -> fairfeed.catalog.v1.ListedTable
+	4,  // 2: fairfeed.catalog.v1.AllowList.verdicts:type_name -> fairfeed.catalog.v1.Verdict
+	3,  // 3: fairfeed.catalog.v1.AllowList.former:type_name -> fairfeed.catalog.v1.FormerList
+	0,  // 4: fairfeed.catalog.v1.AllowList.origin:type_name -> fairfeed.catalog.v1.AllowList.Origin
+	2,  // 5: fairfeed.catalog.v1.FormerList.list:type_name -> fairfeed.catalog.v1.AllowList
+	1,  // 6: fairfeed.catalog.v1.Verdict.table:type_name -> fairfeed.catalog.v1.Verdict.Table
+	5,  // 7: fairfeed.catalog.v1.Verdict.conditions:type_name -> fairfeed.catalog.v1.PastCondition
+	9,  // 8: fairfeed.catalog.v1.PastCondition.columns:type_name -> fairfeed.catalog.v1.PastCondition.ColumnsEntry
+	7,  // 9: fairfeed.catalog.v1.ListedTable.aliases:type_name -> fairfeed.catalog.v1.ColumnAlias
+	8,  // 10: fairfeed.catalog.v1.ListedTable.columns:type_name -> fairfeed.catalog.v1.ListedColumn
+	10, // 11: fairfeed.catalog.v1.PastCondition.ColumnsEntry.value:type_name -> fairfeed.v1.Column
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_list_proto_init() }
@@ -538,13 +889,14 @@ func file_fairfeed_catalog_v1_list_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_catalog_v1_list_proto_rawDesc), len(file_fairfeed_catalog_v1_list_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_fairfeed_catalog_v1_list_proto_goTypes,
 		DependencyIndexes: file_fairfeed_catalog_v1_list_proto_depIdxs,
+		EnumInfos:         file_fairfeed_catalog_v1_list_proto_enumTypes,
 		MessageInfos:      file_fairfeed_catalog_v1_list_proto_msgTypes,
 	}.Build()
 	File_fairfeed_catalog_v1_list_proto = out.File

@@ -36,7 +36,10 @@ type Change struct {
 	ListOf      *subscription.Subscription
 	ListDiffers bool
 	// ListAdds says that the list has tables which were not sent.
-	ListAdds bool
+	// ListAdmits says that some of those were waiting, and ListRolls that no snapshot from before the change may stand for their rows.
+	ListAdds, ListAdmits, ListRolls bool
+	// IsUpgrade says that no operator has asked for it: it only lists the tables of an earlier release's rules.
+	IsUpgrade bool
 	// Parts is 0 unless the keys are to be divided anew.
 	Parts int
 	// ChangesOnly scans no key for being added, or changing parts or rules. Failing that, Snapshot scans them all.
@@ -139,7 +142,7 @@ func (change Change) Plan(ctx context.Context, before subscription.Standing, env
 		notePassedRescans(before, shape.Editions.Edits)
 	}
 	d := &Draft{Name: change.Name, Shape: shape, NeedsFormat: change.OfRules() && change.RulesFor(before.Subscription).NeedsFormat()}
-	d.IsUnasked = change.ForSink
+	d.IsUnasked = change.ForSink || change.IsUpgrade
 	d.Fits = func(e subscription.Standing) error {
 		if !e.IsAsAsked(before.Subscription) || e.Failure != "" {
 			return fail.Aborted("subscription %q was changed, repositioned or failed meanwhile; look at it and try again", change.Name)
@@ -279,7 +282,7 @@ func (change Change) divide(ctx context.Context, e subscription.Standing, ranges
 func (change Change) head(e subscription.Standing, shape *subscription.Shape, edit subscription.Edit) *catalogv1.Head {
 	head := reaccept(e.Subscription, edit.Edition)
 	head.HasStrays, head.SinkReceipts, head.PlacedTs = e.HasStrays(), e.Receipts(head.AcceptTs), e.PlacedTS()
-	if edit.Divided || change.OfRules() || !slices.Equal(shape.Ranges, e.Ranges) {
+	if edit.Divided || change.OfRules() && !change.IsUpgrade || !slices.Equal(shape.Ranges, e.Ranges) {
 		head.RestoredEpoch, head.ExportedEpoch = 0, 0 // These keys, rules and parts are the latest word.
 	}
 	head.SkippedRows = new(e.SkippedRows() || len(edit.UnscannedAdds) > 0 || change.OfRules() && change.ChangesOnly)
@@ -287,7 +290,7 @@ func (change Change) head(e subscription.Standing, shape *subscription.Shape, ed
 		head.CreatedDigest = subscription.Digest(e.Ranges, e.Rules(), len(e.Parts))
 	}
 	if change.applyTo(head.Spec); change.List != nil {
-		head.AllowList, head.Lineage = change.List, nil
+		head.AllowList, head.Lineage, head.Rolling = change.List, nil, head.Rolling || head.Snapshot && change.ListRolls
 	}
 	if change.mayNarrow() && head.Spec.Sink != "" { // It must drop what it holds or retries.
 		e.RestartSink(head)

@@ -65,7 +65,7 @@ func (c Creation) Plan(_ context.Context, before subscription.Standing, env Env)
 	if len(c.Uncleared) > 0 || len(c.Former) > 0 && head.Snapshot && options.Sink == "" {
 		shape.Editions = shape.Editions.With(subscription.Edit{Edition: env.Now, Clear: c.Uncleared, Reassigns: head.Snapshot && shape.MayHoldOtherKeys(head)})
 	}
-	d := &Draft{Name: spec.Name, Shape: shape, Head: head, GoesToNamedTime: options.StartTs != 0, NeedsFormat: subscription.RulesOf(options).NeedsFormat()}
+	d := &Draft{Name: spec.Name, Shape: shape, Head: head, GoesToNamedTime: options.StartTs != 0, NeedsFormat: subscription.RulesIn(head).NeedsFormat()}
 	d.Build = func(subscription.Standing) (err error) {
 		head.UnseenRows, err = unseenAtCreate(head)
 		return err

@@ -27,9 +27,16 @@ func (change Change) Given(sub *subscription.Subscription) subscription.Rules {
 	if change.Tables != nil {
 		tables = filter.Edit(sub.Tables, change.Tables.Rules)
 	}
+	only := func(given *fairfeedv1.Rules, had []string) []string {
+		if slices.Contains(given.GetRules(), "") {
+			return filter.Without(given.Rules, append([]string{""}, had...))
+		}
+		return given.GetRules()
+	}
+	spec := sub.Options()
 	return subscription.Rules{
-		Tables: tables, NewTables: change.NewTables.GetRules(),
-		Columns: view.Merge(nil, change.Columns.GetRules()), Where: view.Merge(nil, change.Where.GetRules()),
+		Tables: tables, NewTables: only(change.NewTables, spec.NewTables),
+		Columns: view.Merge(nil, only(change.Columns, spec.Columns)), Where: view.Merge(nil, only(change.Where, spec.Where)),
 	}
 }
 
@@ -97,12 +104,12 @@ func (change Change) reshapeTables(sub *subscription.Subscription) (*subscriptio
 }
 
 // brings asks for no rows of an added table if the other tables began with none. But rows that a copy has must suit the new rules,
-// and a replica may have been given its tables whole.
+// a replica may have been given its tables whole, and a table that has waited was followed from its first row.
 func (change Change) brings(sub *subscription.Subscription) fairfeedv1.Edit_Brings {
 	switch {
 	case change.ChangesOnly:
 		return fairfeedv1.Edit_BRINGS_NONE
-	case change.Snapshot || sub.WantsRows() || sub.SinkKind().Mirrors:
+	case change.Snapshot || sub.WantsRows() || sub.SinkKind().Mirrors || change.ListAdmits:
 		return fairfeedv1.Edit_BRINGS_ALL
 	case change.Columns != nil || change.Where != nil:
 		return fairfeedv1.Edit_BRINGS_CHANGED

@@ -128,7 +128,7 @@ func (s Seek) Plan(ctx context.Context, before subscription.Standing, env Env) (
 		division = s.Census.Divide(sub.Ranges, len(division))
 	}
 	shape := subscription.NewShape(sub.Ranges, division, s.Census)
-	d := &Draft{Name: sub.Name, Shape: shape, Fits: s.fits, NeedsFormat: s.List != nil && sub.Rules().NeedsFormat()}
+	d := &Draft{Name: sub.Name, Shape: shape, Fits: s.fits, NeedsFormat: view.IsMarked(s.List)}
 	d.GoesToNamedTime = s.Move == nil && s.Ts < env.Now && (s.Snapshot || before.Lost || s.Ts < before.Progress.Slowest().TS)
 	if !s.Snapshot || len(unscanned) > 0 {
 		if d.AlsoOwed, err = s.owedByDefinitions(ctx, before, env); err != nil {

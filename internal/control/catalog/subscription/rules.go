@@ -2,7 +2,6 @@ package subscription
 
 import (
 	"slices"
-	"strings"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -42,7 +41,7 @@ func RulesIn(head *catalogv1.Head) Rules {
 
 // Narrow reports whether they may leave out some of a table that they match, or all of it.
 func (r Rules) Narrow() bool {
-	return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly || len(filter.Withheld(r.Tables)) > 0
+	return len(r.Columns)+len(r.Where) > 0 || r.KeysOnly || len(filter.BarredByName(r.Tables)) > 0 || view.IsMarked(r.List)
 }
 
 func (r Rules) Equal(other Rules) bool {
@@ -154,11 +153,7 @@ func (s *Subscription) WithList(list []byte) *Subscription {
 }
 
 // NeedsFormat reports whether the last release would misread the rules.
-func (r Rules) NeedsFormat() bool {
-	return r.Narrow() || len(r.NewTables) > 0 || r.StopsAtSwaps || slices.ContainsFunc(r.Tables, func(rule string) bool {
-		return strings.HasPrefix(strings.TrimSpace(rule), "-")
-	})
-}
+func (r Rules) NeedsFormat() bool { return view.IsMarked(r.List) }
 
 // Stopped says why s's rules have stopped one of its streams, unless that part has since gone further, or s has been changed or sought.
 func (s *Subscription) Stopped(acked Progress) string {

@@ -9,13 +9,14 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // WithholdRows reports whether the legs may read rows of which the consumer must not see even the keys.
 // Under a rule for the columns of some tables, new tables wait.
 func (r Rules) WithholdRows() bool {
 	picksTables := func(rule string) bool { return strings.Contains(rule, ":") }
-	return len(r.Where) > 0 || slices.ContainsFunc(r.Columns, picksTables) || len(filter.Withheld(r.Tables)) > 0
+	return len(r.Where) > 0 || slices.ContainsFunc(r.Columns, picksTables) || len(filter.BarredByName(r.Tables)) > 0 || view.IsMarked(r.List)
 }
 
 // PositionKey returns the one that opens s's positions, or nil.

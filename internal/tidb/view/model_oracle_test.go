@@ -1,0 +1,374 @@
+package view
+
+import (
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// The oracle follows values, and not tables. It reads the rules by names alone, and never the list.
+//
+// Nothing withheld is sent. A value is secret from when it stands where the rules withhold it by name, and so are its copies.
+// A new rule that finds it there makes it secret for all its time in that table. It stays secret for those times, whatever comes later.
+// For later times, only these make it public:
+//
+//   - SQL copies it into a table whose name was listed or is permitted, or into the shadow table of such a table.
+//     The copy that an online schema change makes of its own table does not count.
+//   - A command prints the table that has it, and then sends it. If the command answers a stop, and says so, that counts from the stop.
+//   - The rule goes.
+//
+// Nothing permitted is missing. A value is owed at a time if a stream that kept up got it then, or if that was before the create,
+// or if it was sent both before a stop and after the answer. Any stream must send it, unless a later command withheld it by
+// its names of that time, or the status says so. The status excuses no table that has had only ordinary DDLs.
+
+// place is where a value has stood.
+type place struct {
+	table, column string
+	tenant        int64
+	// rule is the kind that withheld it there. copiedTo is set if SQL has since copied it, to a table of that name.
+	rule, copiedTo string
+	// It makes the value secret from since, and until a time unless that is 0.
+	since, until uint64
+}
+
+func (p place) isWithin(other place) bool {
+	isLater := p.since >= other.since
+	p.since = other.since
+	return isLater && p == other
+}
+
+type modelValue struct {
+	places []place
+	// life is that of its table. movedTS is when it came there.
+	life    int64
+	movedTS uint64
+	// tenant is its row's. Another column of that name moves it as another table would.
+	tenant int64
+	// isDeleted says that SQL has deleted its row, so that only a flashback brings it back.
+	isDeleted bool
+}
+
+// release ends some of its places.
+func (v *modelValue) release(ts uint64, picks func(place) bool) {
+	for i, at := range v.places {
+		if at.until == 0 && picks(at) {
+			v.places[i].until = ts
+		}
+	}
+}
+
+func anyPlace(place) bool { return true }
+
+// modelRules is a spec in the model's few forms, and when a command set it.
+type modelRules struct {
+	Spec
+	ts uint64
+}
+
+func matches(pattern, name string) bool { return must(path.Match(pattern, name)) }
+
+func (r modelRules) follows(name string) (follows bool) {
+	for _, rule := range r.Tables {
+		if names := strings.TrimLeft(rule, "!-"); matches(names, name) {
+			follows = names == rule
+		}
+	}
+	return follows
+}
+
+// withholds returns the kinds of rules that do so.
+func (r modelRules) withholds(at place) (kinds []string) {
+	excludes := func(rule string) bool { return rule[0] == '!' && matches(rule[1:], at.table) }
+	if slices.ContainsFunc(r.Tables, excludes) && !r.follows(at.table) && (!isModelTools(at.table) || slices.Contains(r.Tables, "!"+at.table)) {
+		kinds = append(kinds, "table")
+	}
+	var lists [][]string
+	for _, rule := range slices.Concat(r.Columns, r.Where) {
+		table, body, isNamed := strings.Cut(rule, ": ")
+		if !isNamed {
+			table, body = at.table, rule
+		}
+		switch items := strings.Split(body, ", "); {
+		case table != at.table:
+		case body == "tenant = 1" && at.tenant != 1:
+			kinds = append(kinds, "where")
+		case slices.Contains(items, "!"+at.column) || slices.Contains(items, "!"+at.column+"*"):
+			kinds = append(kinds, "column")
+		case items[0] == "id" || body == "*":
+			lists = append(lists, items)
+		}
+	}
+	if listed := slices.Concat(lists...); len(listed) > 0 && !slices.Contains(listed, at.column) && !slices.Contains(listed, "*") {
+		kinds = append(kinds, "list")
+	}
+	return kinds
+}
+
+// needsList reports whether any rule withholds.
+func (r modelRules) needsList() bool {
+	return slices.ContainsFunc(r.Tables, func(rule string) bool { return rule[0] == '!' }) ||
+		slices.ContainsFunc(slices.Concat(r.Columns, r.Where), func(rule string) bool { return !strings.HasSuffix(rule, ": *") })
+}
+
+var modelToolsName = regexp.MustCompile(`\._\w+_(new|old|gho|del)$`)
+
+func isModelTools(name string) bool { return modelToolsName.MatchString(name) }
+
+// permits reports whether the rules themselves allow a table of that name.
+func (r modelRules) permits(name string) bool {
+	admits := func(rule string) bool { return matches(rule, name) && (rule != "*.*" || r.follows(name)) }
+	return r.follows(name) && !r.needsList() || slices.Contains(r.Tables, name) || !isModelTools(name) && slices.ContainsFunc(r.NewTables, admits) ||
+		slices.ContainsFunc(slices.Concat(r.Columns, r.Where), func(rule string) bool { return strings.HasPrefix(rule, name+":") })
+}
+
+func (m *model) isSecret(value int64, ts uint64) bool {
+	table := m.answered[[2]uint64{ts, uint64(value)}]
+	return slices.ContainsFunc(m.values[value].places, func(at place) bool {
+		// An answer is about what the DDL has brought, or put under another rule.
+		isAnswered := table != "" && (at.table != table || at.copiedTo != "" || at.rule == "list" || at.rule == "table" || at.rule == "where" && m.movesTenant)
+		return at.since <= ts && (at.until == 0 || ts < at.until) && !isAnswered
+	})
+}
+
+// mark notes where the values stand now.
+func (m *model) mark() { m.markAfter(m.spec) }
+
+// markAfter is mark for rules that have just replaced former ones.
+func (m *model) markAfter(former modelRules) {
+	for _, t := range m.tables() {
+		t.cells(func(column string, tenant, value int64) {
+			v := m.values[value]
+			if v.life != 0 && (v.life != t.life || v.tenant != tenant) {
+				v.movedTS = m.now()
+			}
+			v.life, v.tenant = t.life, tenant
+			at := place{table: t.fullName(), column: column, tenant: tenant}
+			for _, at.rule = range m.spec.withholds(at) {
+				isAlike := func(kind string) bool {
+					return kind == at.rule || kind+at.rule == "listcolumn" || at.rule+kind == "listcolumn"
+				}
+				if at.since = m.now(); !slices.ContainsFunc(former.withholds(at), isAlike) {
+					at.since = v.movedTS
+				}
+				if !slices.ContainsFunc(v.places, at.isWithin) {
+					v.places = append(v.places, at)
+				}
+			}
+		})
+		if m.grantedLives[t.life] = m.grantedLives[t.life] || m.isGranted(t.fullName()); m.grantedLives[t.life] {
+			m.granted[t.fullName()] = true
+		}
+	}
+	for _, v := range m.values {
+		v.release(m.now(), func(at place) bool { return at.copiedTo != "" && m.mayTake(at.copiedTo) })
+	}
+}
+
+// markPast makes secret the values that stood, at any time, under a name that a command's new rules withhold.
+func (m *model) markPast(former modelRules) {
+	for ts := m.horizon; ts < m.now(); ts++ {
+		for _, t := range m.states[ts].tables {
+			t.cells(func(column string, tenant, value int64) {
+				at := place{table: t.fullName(), column: column, tenant: tenant, since: ts, until: ts + 1}
+				before := former.withholds(at)
+				// A list or a condition means the columns that have those names now.
+				isMeant := func(kind string) bool {
+					return kind == "table" || kind == "column" || m.oddTS[t.life] <= ts
+				}
+				if len(before) == 0 && slices.ContainsFunc(m.spec.withholds(at), isMeant) {
+					m.values[value].places = append(m.values[value].places, at)
+				}
+			})
+		}
+	}
+}
+
+func (m *model) isGranted(name string) bool { return m.granted[name] || m.spec.permits(name) }
+
+var modelShadows = strings.NewReplacer("_a_new", "a", "_users_gho", "users")
+
+// mayTake reports whether SQL makes a value public by copying it to a table of that name.
+func (m *model) mayTake(name string) bool {
+	return m.isGranted(name) || !m.spec.StopsAtSwaps && m.isGranted(modelShadows.Replace(name))
+}
+
+func printedName(line string) string {
+	return strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(":, ", r) })[0]
+}
+
+// publish makes public what a command has printed. The stream had got as far as from, and goes on at to.
+func (m *model) publish(resolved Resolution, from, to uint64) {
+	shown, since := m.shownNow(), m.now()
+	if resolved.HistoryLost { // An administrator confirms the tables for the whole replay.
+		since = to
+	}
+	for _, line := range resolved.NewlySent {
+		name := printedName(line)
+		switch t := m.find(name); {
+		case strings.HasSuffix(line, lastChanges): // The table was owed then, so no value of it is secret.
+		case strings.HasSuffix(line, "that is sent"): // Just the values in the printed columns may enter such a table.
+			printed := strings.Split(line[strings.Index(line, "(")+1:strings.Index(line, ")")], ", ")
+			t.cells(func(column string, _, value int64) {
+				m.values[value].release(m.now(), func(at place) bool {
+					return slices.Contains(printed, column) && (at.rule != "where" || at.table != name)
+				})
+			})
+		case strings.HasSuffix(line, sinceTheStop):
+			m.publishSinceStop(t, from)
+			fallthrough
+		default:
+			m.grantedLives[t.life] = true
+			t.cells(func(_ string, _, value int64) {
+				if shown[value] {
+					m.values[value].release(since, anyPlace)
+				}
+			})
+		}
+	}
+	for _, v := range m.values { // A later rule of that kind is another.
+		v.release(m.now(), func(at place) bool { return !slices.Contains(m.spec.withholds(at), at.rule) })
+	}
+}
+
+// publishSinceStop takes the values that have come to a table, or to its name, behind a stop.
+func (m *model) publishSinceStop(now *modelTable, from uint64) {
+	for ts := from + 1; ts <= m.now(); ts++ {
+		for _, t := range m.states[ts].tables {
+			if t.life == now.life || t.fullName() == now.fullName() {
+				t.cells(func(_ string, _, value int64) { m.answered[[2]uint64{ts, uint64(value)}] = t.fullName() })
+			}
+		}
+	}
+}
+
+// observe notes what a stream that keeps up gets, until it stops. That must have every table which it had, or which the rules permit.
+func (m *model) observe() {
+	for m.observedTS < m.now() && m.rules.Check(m.states[m.observedTS+1].step) == nil {
+		m.observedTS++
+		m.checkPresent(m.observedTS)
+	}
+}
+
+func (m *model) checkPresent(ts uint64) {
+	stream, status := m.streamAt(ts), m.statusAt(ts)
+	if stream == nil {
+		return
+	}
+	for _, t := range m.states[ts].tables {
+		name, ids := t.fullName(), schema.PhysicalIDs(t.Table)
+		isNew := m.findLife(ts-1, t.life) == nil
+		isDue := m.spec.follows(name) && m.oddTS[t.life] == 0 && (m.sentLives[t.life] || isNew && m.spec.permits(name) && !m.hasWaited[name])
+		waits := slices.ContainsFunc(status.Waiting, func(w Waiting) bool { return w.Database+"."+w.Name == name })
+		switch m.sentLives[t.life] = stream.Shows(ids[0]); {
+		case m.sentLives[t.life] || !m.spec.follows(name):
+		case isDue:
+			m.failf("at %d, it does not send %s", ts, name)
+		case !waits && (!isModelTools(name) || !slices.Contains(status.Shadows, name)):
+			m.failf("at %d, %s is neither sent nor in the status", ts, name)
+		default:
+			m.counts["tables that waited"]++
+			m.hasWaited[name] = m.hasWaited[name] || m.oddTS[t.life] != 0 || m.spec.permits(name)
+		}
+		shown := m.shown(stream, t, ids)
+		inherits := slices.ContainsFunc(status.Inherited, func(line string) bool { return strings.HasPrefix(line, name) })
+		t.cells(func(column string, tenant, value int64) {
+			at := [2]uint64{ts, uint64(value)}
+			if m.owed[at] = slices.Contains(shown, value); !m.owed[at] && m.sentLives[t.life] && !inherits && len(m.spec.withholds(place{table: name, column: column, tenant: tenant})) == 0 {
+				m.failf("at %d, %s.%s is left out in silence", ts, name, column)
+			}
+		})
+	}
+}
+
+// checkCommand fails if a command that passes a stop takes a column from the copy without naming any.
+// What is sent both before the stop and after the command is owed in between.
+func (m *model) checkCommand(given Spec) {
+	shown, status := m.shownNow(), m.statusAt(m.now())
+	for _, was := range m.states[m.observedTS].tables {
+		t := m.findLife(m.now(), was.life)
+		if t == nil || !m.spec.follows(t.fullName()) || shown == nil {
+			continue
+		}
+		isSent := m.rules.Sends(t.Table)
+		inherits := slices.ContainsFunc(status.Inherited, func(line string) bool { return strings.HasPrefix(line, t.fullName()) })
+		had := make(map[int64]bool)
+		was.cells(func(_ string, _, value int64) { had[value] = m.owed[[2]uint64{m.observedTS, uint64(value)}] })
+		t.cells(func(column string, tenant, value int64) {
+			kinds := m.spec.withholds(place{table: t.fullName(), column: column, tenant: tenant})
+			if had[value] && isSent && !inherits && t.fullName() == was.fullName() && len(given.Columns) == 0 && slices.Equal(kinds, []string{"list"}) {
+				m.failf("the copy loses %s.%s", t.fullName(), column)
+			}
+		})
+		for ts := m.observedTS + 1; ts < m.now(); ts++ {
+			then := m.findLife(ts, t.life)
+			isReplaced := slices.ContainsFunc(m.states[ts].tables, func(other *modelTable) bool { return other != then && other.fullName() == was.fullName() })
+			if then == nil || isReplaced || then.fullName() != t.fullName() && then.fullName() != was.fullName() {
+				break
+			}
+			then.cells(func(_ string, _, value int64) {
+				if had[value] && shown[value] && !m.isSecret(value, ts) && m.flashbackTS <= m.observedTS && !m.spec.DropsRenamed {
+					m.owed[[2]uint64{ts, uint64(value)}] = true
+				}
+			})
+		}
+	}
+}
+
+// checkRead takes what a stream sends of a table at ts.
+func (m *model) checkRead(ts uint64, t *modelTable, shown []int64, skipped map[string]uint64) {
+	name := t.fullName()
+	t.cells(func(column string, tenant, value int64) {
+		at, isShown := [2]uint64{ts, uint64(value)}, slices.Contains(shown, value)
+		if was, isRead := m.read[at]; isRead && was != isShown {
+			m.failf("at %d, two streams differ on %s.%s", ts, name, column)
+		}
+		m.read[at] = isShown
+		switch isOwed := m.owed[at] || ts < m.specs[0].ts; {
+		case isShown && m.isSecret(value, ts):
+			m.failf("at %d, %s.%s sends a secret of %v", ts, name, column, m.values[value].places)
+		case isShown:
+			m.counts["values read"]++
+		case isOwed && !m.isWithheldSince(ts, place{table: name, column: column, tenant: tenant}):
+			m.counts["values left out with a status"]++
+			if max(skipped[name], skipped[name+"."+column], skipped[someRows+name], m.narrowedTS[t.life]) <= ts {
+				m.failf("at %d, %s.%s is left out in silence", ts, name, column)
+			}
+			// A table that has lost a column may have been a copy, and so may one with a tool's name.
+			if m.oddTS[t.life] == 0 && m.lostTS <= ts && !isModelTools(name) && (skipped[name] <= ts || m.droppedColumnTS[t.life] <= ts) {
+				m.failf("at %d, %s.%s is left out for no reason", ts, name, column)
+			}
+		}
+	})
+}
+
+func (m *model) isWithheldSince(ts uint64, at place) bool {
+	if m.movesTenant { // A condition holds for the column that has that name at the command.
+		at.tenant = 2
+	}
+	return slices.ContainsFunc(m.specs, func(r modelRules) bool {
+		isLater := r.ts > ts || r.ts == m.spec.ts
+		return isLater && (!r.follows(at.table) || len(r.withholds(at)) > 0)
+	})
+}
+
+// checkOnlyNamedAreSent fails if a change of tables alone prints one that it does not match, since printing excuses its values.
+func (m *model) checkOnlyNamedAreSent(given Spec, resolved Resolution) {
+	if len(given.Columns)+len(given.Where) > 0 || !m.spec.needsList() {
+		return
+	}
+	for _, line := range resolved.NewlySent {
+		name := printedName(line)
+		if !slices.ContainsFunc(slices.Concat(given.Tables, given.NewTables), func(rule string) bool { return matches(rule, name) }) {
+			m.failf("it does not name %s", line)
+		}
+	}
+}
+
+// names reports whether any rule has a table's full name.
+func (m *model) names(table string) bool {
+	return strings.Contains(fmt.Sprint(m.spec.Tables, m.spec.Columns, m.spec.Where), table)
+}

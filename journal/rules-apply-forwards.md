@@ -1,0 +1,66 @@
+# Rules apply forwards
+
+It replaces [the rule for replays](replays.md), and the past of [the first allow-list](allow-list.md#the-past). The code is `past.go`, `former.go` and `verdict.go` in `internal/tidb/view`.
+
+## The problem
+
+Twice the allow-list worked out what today's rules would have meant for every earlier version of a table. Seven fixes were followed by seven new leaks. Independent tests then showed 18 more faults with one or two ordinary commands, half of them permitted data that was dropped in silence.
+
+The model had passed 430,000 histories meanwhile. It looked only for leaks, had no `DELETE`, and forgot that a value had been secret as soon as a command printed its table.
+
+## The model came first
+
+`model_oracle_test.go` has the specification. A value that was secret at some time stays so *for that time*. A value is owed if a stream that kept up got it, if it is from before the create, or if it was sent both before a stop and after the answer. A status excuses a missing value only in a table that has been renamed, swapped, exchanged, restored or dropped, or has lost a column. It also demands that streams agree wherever they open.
+
+The former code failed 311 of its first 1,000 histories: 179 leaks, and 132 tables or columns that were missing.
+
+## The rule
+
+What is sent of a table at some time is what the list of that time allowed, less what later commands have *newly* withheld of it.
+
+- A command stores the result for the time since the position as **verdicts**: the table, its hidden columns and its conditions, by id. A verdict names no rule, so no later rule can widen it.
+- What is new in a command's rules goes back along the DDLs, by the ids of columns. A dropped table or column is judged by the names that it had. A condition follows a renamed column, and takes the default of one that was added since.
+- A widening makes a **turn**: the leg of schemas changes the table into itself at the command's time. The change of rules owes the scan, as it always has. After a seek, an import or a change of parts that debt is gone, and so the turn itself scans.
+- A list keeps the lists that it replaced, as differences, back to the GC safepoint. A replay plays their commands again, oldest first, with the very code that a command runs. If they no longer fit, the seek is refused.
+- **An answer counts from the stop.** No list answers for the time behind one.
+
+## Options
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where a widening begins | At the table's last DDL; at the command | **The command.** The first needs no turn, but a table that is cleaned by `DELETE` has no DDL |
+| How a widening reaches the rows | Filter them by commit time; a turn | **A turn.** With a filter, a definition would have a column that its rows lack, and that reads as `NULL` |
+| Who scans | Always the turn; the change of rules | **The change,** so that sinks reload as before, and `--changes-only` holds. An exact snapshot that is under way is from before the turn, so there the turn scans too |
+| What goes back in time | All of today's rules; only what is new | **What is new.** With `!shop._*`, or a table that is rotated to an excluded name, all of today's rules would take every earlier change of the table from a replay |
+| The time before the position | Each command walks from the safepoint; keep the former lists | **Keep them.** The first has half the code, but an urgent exclusion would wait for a day of DDLs, or fail for their memory |
+| An answer to a stop | From the command, as any widening; from the stop | **From the stop,** for a table that the copy has. Otherwise one exchange with a staging table would cost readers of events all changes until somebody answers. The command prints "and its changes since the stop". A table that is known to have been withheld, and a column that was, still count from the command |
+| `from-ticdc` | A required flag; keep `!` and say so | **Keep `!`,** with a note that names the choice. Until the operator makes one, new tables wait and are named |
+| Stored rules that kept no list | Read them anew at once; migrate by a change | **A change,** which each puller tries once the last old one has gone. At once, a user's `_orders_old` would have left the copy, and old and new pullers would have differed |
+
+A list that may need any of this begins with a byte that begins no DEFLATE stream. So the last release fails on it, where it would have ignored the new fields.
+
+## Wrong guesses
+
+| First draft | What showed it | Now |
+|---|---|---|
+| The catalog can see a widening by comparing the former rules with the new | A whole-program test. Behind a stop, the former rules say by name that the table is sent, so nothing was scanned | It also compares the two sides of the turn |
+| A table that is renamed to an excluded name and then added is a plain widening | The restored test of reconnects: the copy lost the table and got it again | That is an answer to a stop |
+| A rule is new if it hides a column that was not hidden | The model. An inherited rule, or a shadow table's original, already hid it today, but not earlier | Rules are compared by name too |
+| A tool's leftover table says nothing of its original | The model renamed the leftover, and gave it a rule | Only a pattern's exclusion of a mere leftover is ignored |
+| A tool's tables need no mention when a replay leaves them out | The model gave a user's table such a name | They are in the status |
+| What waits under a tool's name holds for its next table | The model, once it no longer excused that: the next online schema change stopped | It holds for that id |
+
+## What no rule can know
+
+TiDB records where a *table's* rows come from: its id, and its partitions'. It records nothing of where a *value* comes from. `INSERT INTO orders SELECT … FROM cards` gives the same feed as an application that writes those bytes.
+
+- **Values that SQL copies into a listed table or column** are therefore sent. What can be known is withheld: generated columns, renames, conversions, exchanges, and tables that are not listed, which is now every new table under any rule.
+- **A copy that exists at `create`** has no history at all. One with every column of its original must be named. One of another shape is the same bytes as an innocent table, and shows only in the printed list.
+- **A table that is swapped in under a tool's names** has been filled by such SQL. Whoever can do that can as well add a column to the listed table and fill it, so a stop at every swap would close nothing. A swap that shares no column with its original is no tool's, and now stops.
+- **What a destination already has** is known, but an archive exists in order to keep it. The command says so, and also for files, snapshots and topics.
+
+## Costs
+
+- Every `!` rule and every rule for columns or rows now has all of a part's rows pass through one puller, and hides the keys in its positions.
+- Readers of events get the rows of an admitted table, and not its changes from before the command.
+- The package grew. The plan was to delete code, but verdicts, turns and former lists take more than the guesses did.
