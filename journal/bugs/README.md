@@ -1055,6 +1055,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### TiDB's imports, restores and flashbacks
 
+- [A restart during a restore to a point in time sent a withheld column](restart-in-restore-passes-a-stop.md)
+- [An import into a table that waits took the watermark away](import-of-waiting-table-holds-watermark.md)
 - [A table that a restore brought back was listed beside the dropped one](restored-table-listed-twice.md)
 - [One damaged record of an import stopped every table](damaged-import-record-stalls-all-tables.md)
 - [A restore that had ended waited for every shard of the store](ended-restore-waits-for-unrelated-shard.md)

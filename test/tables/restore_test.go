@@ -145,6 +145,74 @@ func TestARestoredTableIsNotListedBesideTheOneThatItReplaces(t *testing.T) {
 	}
 }
 
+func TestARestartInARestoreTakesNoStreamPastAStop(t *testing.T) {
+	const restored = target + 2
+	im := startTiDB(t)
+	im.giveOut(target + 1)
+	im.define(target+1, "cards", `,"cols":[{"id":1,"name":{"O":"pan"},"state":5,"type":{"Tp":8,"Flag":3}}]`)
+	specs := []*fairfeedv1.SubscriptionSpec{
+		{Name: "withholds", Tables: []string{"shop.*", "!shop.cards"}, NewTables: []string{"shop.*"}},
+		{Name: "names", Tables: []string{"shop.idle"}},
+	}
+	var followers []*follower
+	for _, spec := range specs {
+		followers = append(followers, im.subscribe(spec).passes(im.now()))
+	}
+	im.define(target+1, "cards", `,"state":0`)
+	end := must(im.control.RegisterTask(t.Context(), "restore"))
+	im.awaitRecord("the last id", func(r imports.Record) bool { return r.Surveyed })
+	im.create(restored, "cards")
+	im.ingest(backupTS, restored, 1)
+	logTS := im.now()
+	for _, f := range followers {
+		im.awaitStatus(f.name, "pass the log's date", func(sub *fairfeedv1.Subscription) bool { return sub.CheckpointTs > logTS })
+		f.stop()
+	}
+	for id, name := range map[int64]string{restored: "notes", idle: "moved"} {
+		key, definition := definitionOf(id, name, "")
+		check(t, im.control.Ingest(t.Context(), logTS, map[string]string{key: definition}))
+	}
+	im.killPullers(0, 1)
+	im.startPullers(0, 1)
+	check(t, end())
+	until := im.awaitRecord("the restore's end", func(r imports.Record) bool { return r.Until != 0 }).Until
+	for name, stop := range map[string]string{"withholds": "shop.cards", "names": "shop.moved"} {
+		stream := must(im.api.Subscribe(t.Context(), name, client.Options{Peek: true, LastWatermark: 1}))
+		defer stream.Close()
+		var err error
+		for event := (client.Event{}); err == nil && event.Watermark <= until; {
+			event, err = stream.Next(t.Context())
+		}
+		if err == nil || !strings.Contains(err.Error(), stop) {
+			t.Errorf("%s passes the restore's end with %v", name, err)
+		}
+	}
+	if _, err := im.api.SeekSubscription(t.Context(), &fairfeedv1.SeekSubscriptionRequest{Name: "names", Snapshot: true}); err == nil {
+		t.Error("a seek skips the rename")
+	}
+	sought := must(im.api.SeekSubscription(t.Context(), &fairfeedv1.SeekSubscriptionRequest{Name: "withholds", Snapshot: true}))
+	followers[0].start()
+	if followers[0].passes(sought.StartTs); strings.Contains(followers[0].latest().text, "notes") {
+		t.Errorf("after a seek the copy holds %q", followers[0].latest().text)
+	}
+}
+
+func TestAnImportIntoATableThatWaitsHoldsNoWatermark(t *testing.T) {
+	im := startTiDB(t)
+	im.giveOut(target + 1)
+	im.define(target+1, "cards", `,"cols":[{"id":1,"name":{"O":"pan"},"state":5,"type":{"Tp":8,"Flag":3}}]`)
+	f := im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "listed", Tables: []string{"shop.*", "!shop.cards"}}).passes(im.now())
+	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "all", Tables: []string{"shop.*"}}).passes(im.now())
+	must(im.control.RegisterTask(t.Context(), "restore"))
+	im.awaitRecord("the last id", func(r imports.Record) bool { return r.Surveyed })
+	im.create(target+2, "old_cards")
+	im.awaitReason("all", "old_cards")
+	f.passes(im.now())
+	if reason := must(im.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "listed"})).StateReason; strings.Contains(reason, "the rows of") {
+		t.Errorf("its status says %q", reason)
+	}
+}
+
 // awaitRecord returns a task's record once that is in some state.
 func (im *importer) awaitRecord(what string, is func(imports.Record) bool) (r imports.Record) {
 	etcd := must(clientv3.NewFromURL(im.pd))

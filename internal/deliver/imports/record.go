@@ -76,6 +76,11 @@ func (r *Record) MayDefine() bool {
 	return r.needsSurvey() && !strings.HasPrefix(r.Source, lightningPrefix)
 }
 
+// MayDefineBehindStreams is MayDefine for one that a puller saw begin, and during which streams may have gone on.
+func (r *Record) MayDefineBehindStreams() bool {
+	return r.MayDefine() && !r.Found && r.Source != gapSource
+}
+
 func (r *Record) isRestore() bool { return strings.HasPrefix(r.Source, restorePrefix) }
 
 // LastIDBefore returns LastID, if the store has told of it.

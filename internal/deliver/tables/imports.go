@@ -126,14 +126,14 @@ func (m importing) before(commits []schema.Commit) importing {
 	return m
 }
 
-// awaited says what a's watermarks wait for, if anything.
-func (m importing) awaited(a audience) string {
+// awaited says what a's watermarks wait for at ts, if anything. With no view, every table that it follows counts as sent.
+func (m importing) awaited(a audience, ts uint64) string {
 	if len(m) == 0 {
 		return ""
 	}
 	for _, id := range slices.Sorted(maps.Keys(m)) {
 		switch d, what := m[id], m[id].Awaits(a.keys, a.raw); {
-		case what == "" || !a.wanted.Has(d):
+		case what == "" || !a.wanted.Has(d) || a.view != nil && !a.view.At(ts).Sends(d.Unpacked().Table):
 		case a.raw: // Its consumer is told no names.
 			return fmt.Sprintf("the rows of table %d, from %s", id, what)
 		default:
@@ -155,7 +155,11 @@ func (s *Service) Imports(sub *catalog.Subscription) (awaited string, tasks []st
 	}
 	slices.Sort(tasks)
 	if k := s.furthest(); k != nil && len(k.importing) > 0 {
-		awaited = k.importing.awaited(k.audience(sub, sub.Ranges))
+		a := k.audience(sub, sub.Ranges)
+		if awaited = k.importing.awaited(a, k.history.To); awaited != "" { // Rules may take long to parse.
+			a.view, _ = sub.Rules().View()
+			awaited = k.importing.awaited(a, k.history.To)
+		}
 	}
 	return awaited, tasks
 }
@@ -199,7 +203,7 @@ func (s *Service) LastImportEnd(sub *catalog.Subscription, after uint64) uint64 
 	switch {
 	case end != 0 || back == nil || back.follower == latest.follower:
 		return end
-	case back.history.To >= lately(after) && back.importing.awaited(back.audience(sub, sub.Ranges)) != "":
+	case back.history.To >= lately(after) && back.importing.awaited(back.audience(sub, sub.Ranges), after) != "":
 		return max(back.history.To, after) + 1
 	}
 	return back.lastImportEnd(sub, after)
@@ -209,7 +213,7 @@ func (k *known) lastImportEnd(sub *catalog.Subscription, after uint64) uint64 {
 	history, _ := k.concerning(sub, sub.Ranges)
 	for _, commit := range slices.Backward(history.After(after)) {
 		for _, change := range commit.Changes {
-			if held := change.Before; held.Importing() && (importing{held.Id: held}).awaited(k.audience(sub, sub.Ranges)) != "" {
+			if held := change.Before; held.Importing() && (importing{held.Id: held}).awaited(k.audience(sub, sub.Ranges), commit.TS) != "" {
 				return commit.TS
 			}
 		}

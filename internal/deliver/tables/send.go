@@ -131,7 +131,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 				ahead.Go(func() { s.sendUnchanged(ctx, a, leg.Selection.ByTable, pastTurns(rules, send)) })
 			}
 			// An earlier leg may have heard of an import sooner or later than this one.
-			w.ts, w.awaited = sent+1, w.importing.awaited(w.audience)
+			w.ts, w.awaited = sent+1, w.importing.awaited(w.audience, from)
 			w.add('A', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Awaited{Awaited: w.awaited}})
 		}
 		if sent < first {
@@ -140,7 +140,12 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 			}
 		}
 		for _, commit := range commits {
-			w.addStop(commit)
+			stop, err := s.stopAt(ctx, sub, w, commit)
+			if err != nil {
+				return err
+			} else if stop != nil {
+				w.addStop(commit.TS, stop)
+			}
 			w.addCommit(commit)
 		}
 		w.flush(resolved)
@@ -195,17 +200,22 @@ type stepWriter struct {
 	err        error
 }
 
-// addStop is here and not in the stream, which sees only the tables that it follows.
-func (w *stepWriter) addStop(commit schema.Commit) {
+// stopAt is here and not in the stream, which sees only the tables that it follows.
+func (s *Service) stopAt(ctx context.Context, sub *catalog.Subscription, w *stepWriter, commit schema.Commit) (stop, _ error) {
 	if w.raw {
-		return
+		return nil, nil
 	}
-	if err := w.view.Check(stepOf(commit)); err != nil {
-		w.ts = commit.TS
-		w.add('!', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Stop{Stop: strings.ToValidUTF8(err.Error(), "?")}})
-		w.stopped(commit.TS-1, err.Error())
-		w.stopped = func(uint64, string) {}
+	if stop = w.view.Check(stepOf(commit)); stop != nil || !commit.Whole {
+		return stop, nil
 	}
+	return s.checkRestored(ctx, sub, w.view, commit.TS)
+}
+
+func (w *stepWriter) addStop(ts uint64, reason error) {
+	w.ts = ts
+	w.add('!', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Stop{Stop: strings.ToValidUTF8(reason.Error(), "?")}})
+	w.stopped(ts-1, reason.Error())
+	w.stopped = func(uint64, string) {}
 }
 
 func (w *stepWriter) addCommit(commit schema.Commit) {
@@ -220,7 +230,7 @@ func (w *stepWriter) addCommit(commit schema.Commit) {
 		w.addWhole(commit)
 	}
 	w.importing.apply(commit)
-	if awaited := w.importing.awaited(w.audience); awaited != w.awaited {
+	if awaited := w.importing.awaited(w.audience, commit.TS); awaited != w.awaited {
 		w.awaited = awaited
 		w.add('a', nil, &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Awaited{Awaited: awaited}})
 	}

@@ -22,6 +22,10 @@ func (emptyTiDB) Trail(_ context.Context, _ []string, from, to uint64, _ ...*vie
 	return view.TrailOf(view.Step{TS: from}, view.Step{TS: to}), nil
 }
 
+func (emptyTiDB) CheckedTS(sub *catalog.Subscription, rules *view.Rules, acked catalog.Progress) uint64 {
+	return sub.CheckedTS(rules, acked)
+}
+
 func (emptyTiDB) Extended(_ context.Context, sub *catalog.Subscription, _ uint64) (*view.Rules, error) {
 	return sub.Rules().View()
 }

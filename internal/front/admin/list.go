@@ -57,7 +57,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 	if err != nil {
 		return nil, err
 	}
-	followed, checked := filter.EveryTable, sub.CheckedTS(former, acked)
+	followed, checked := filter.EveryTable, s.cfg.Tables.CheckedTS(sub, former, acked)
 	if !former.Narrows() && !rules.Narrows() {
 		followed = filter.Union(sub.Tables, changed.Tables)
 	}
@@ -85,7 +85,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 
 // commandOver returns a command that replaces former rules, whose list it takes back to the start of a trail.
 func (s *Service) commandOver(ctx context.Context, sub *catalog.Subscription, acked catalog.Progress, former *view.Rules, trail view.Trail) (_ view.Command, err error) {
-	command := view.Command{Former: former, CheckedTS: sub.CheckedTS(former, acked), PositionTS: acked.Slowest().TS}
+	command := view.Command{Former: former, CheckedTS: s.cfg.Tables.CheckedTS(sub, former, acked), PositionTS: acked.Slowest().TS}
 	if !former.Narrows() {
 		return command, nil
 	}
@@ -123,7 +123,7 @@ func (s *Service) listForSeek(
 		return s.skipRenames(ctx, sub, rules, req)
 	}
 	acked := s.cfg.Catalog.Progress(sub)
-	checked := sub.CheckedTS(rules, acked)
+	checked := s.cfg.Tables.CheckedTS(sub, rules, acked)
 	trail, err := s.trail(ctx, filter.EveryTable, []uint64{acked.Slowest().TS, checked, req.Ts}, rules)
 	if err != nil {
 		return nil, nil, err
@@ -169,7 +169,7 @@ func (s *Service) skipRenames(
 	ctx context.Context, sub *catalog.Subscription, rules *view.Rules, req *fairfeedv1.SeekSubscriptionRequest,
 ) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
 	acked := s.cfg.Catalog.Progress(sub)
-	checked := sub.CheckedTS(rules, acked)
+	checked := s.cfg.Tables.CheckedTS(sub, rules, acked)
 	if req.Ts != 0 && req.Ts <= checked || sub.Rules().DropsRenamed {
 		return sub, nil, nil
 	}

@@ -24,6 +24,7 @@ type Tables interface {
 	Trail(ctx context.Context, rules []string, from, to uint64, near ...*view.Rules) (view.Trail, error)
 	Rules(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error)
 	Extended(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error)
+	CheckedTS(sub *catalog.Subscription, rules *view.Rules, acked catalog.Progress) uint64
 	Status(sub *catalog.Subscription) view.Status
 	Databases(ctx context.Context, ts uint64) ([]string, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription
