@@ -38,9 +38,9 @@ Every design that is not named above stands.
 | Snapshots | [Rolling snapshots](rolling-snapshots.md), [shared scans](shared-scans.md), [admission](admission.md), [counting shards](census.md), [progress](progress.md), [shards of real size](real-size.md), [passed-over shards, large shards and slow pullers](idle-slots.md), [the tail of a snapshot](snapshot-tail.md), [priority among backfills](backfill-priority.md) |
 | Who waits | [The first rule](scheduler.md), [small scans](newcomers.md), [one order](one-order.md), [the scan cap](scan-cap.md), [windows of registrations](registration-window.md), [headroom](headroom.md), [steering by the outcome](paths.md), [no CPU to spare](overload.md), [crowding](crowding.md), [being late](being-late.md), [cold starts](starts.md), [those who are behind](those-behind.md), [what streams share](shared-resources.md), [what fails without each mechanism](mechanisms.md) |
 | The cluster | [Slices](slices.md), [standbys](standby.md), [second copies by default](second-copies.md), [frozen pullers](frozen-pullers.md), [noticing them sooner](noticing.md), [losing a zone](zones.md), [keeping bytes in their zone](zone-bytes.md), [relief](relief.md), [relief by rule](relief-by-rule.md), [where work runs](placement.md), [separate machines](scale.md), [choosing a copy](choosing-a-copy.md), [who is who](identity.md), [one port](one-port.md), [a gateway beside the consumer](gateway.md), [sizing](sizing.md), [true statuses](true-statuses.md), [the manual's contradictions](contradictions.md) |
-| Subscriptions | [Splitting the catalog, and `apply`](catalog-split.md), [parts](parts.md), [free parts](free-parts.md), [changes in place](changes-in-place.md) and [their model](editions-model.md), [what a copy is owed](what-a-copy-is-owed.md), [whose rows it holds](whose-copy.md), [witnesses outside etcd](witnesses.md) and [the one owner that replaced them](one-owner.md) and [its model](ownership-model.md), [the roll call](roll-call.md), [mixed versions](mixed-versions.md), [takeovers](takeover-lease.md), [a slow etcd](slow-etcd.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md) |
+| Subscriptions | [Splitting the catalog, and `apply`](catalog-split.md), [plans](plans.md), [parts](parts.md), [free parts](free-parts.md), [changes in place](changes-in-place.md) and [their model](editions-model.md), [what a copy is owed](what-a-copy-is-owed.md), [whose rows it holds](whose-copy.md), [witnesses outside etcd](witnesses.md) and [the one owner that replaced them](one-owner.md) and [its model](ownership-model.md), [the roll call](roll-call.md), [mixed versions](mixed-versions.md), [takeovers](takeover-lease.md), [a slow etcd](slow-etcd.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md) |
 | The cluster | [Slices](slices.md), [standbys](standby.md), [second copies by default](second-copies.md), [frozen pullers](frozen-pullers.md), [noticing them sooner](noticing.md), [losing a zone](zones.md), [keeping bytes in their zone](zone-bytes.md), [relief](relief.md), [where work runs](placement.md), [separate machines](scale.md), [choosing a copy](choosing-a-copy.md), [who is who](identity.md), [one port](one-port.md), [a gateway beside the consumer](gateway.md), [sizing](sizing.md), [true statuses](true-statuses.md), [the manual's contradictions](contradictions.md) |
-| Subscriptions | [Splitting the catalog, and `apply`](catalog-split.md), [parts](parts.md), [free parts](free-parts.md), [changes in place](changes-in-place.md) and [their model](editions-model.md), [what a copy is owed](what-a-copy-is-owed.md), [whose rows it holds](whose-copy.md), [witnesses outside etcd](witnesses.md) and [the one owner that replaced them](one-owner.md) and [its model](ownership-model.md), [the roll call](roll-call.md), [the guards of a restore](restores.md), [mixed versions](mixed-versions.md), [takeovers](takeover-lease.md), [a slow etcd](slow-etcd.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md) |
+| Subscriptions | [Splitting the catalog, and `apply`](catalog-split.md), [plans](plans.md), [parts](parts.md), [free parts](free-parts.md), [changes in place](changes-in-place.md) and [their model](editions-model.md), [what a copy is owed](what-a-copy-is-owed.md), [whose rows it holds](whose-copy.md), [witnesses outside etcd](witnesses.md) and [the one owner that replaced them](one-owner.md) and [its model](ownership-model.md), [the roll call](roll-call.md), [the guards of a restore](restores.md), [mixed versions](mixed-versions.md), [takeovers](takeover-lease.md), [a slow etcd](slow-etcd.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md) |
 | Tables | [Decoding rows](row-codec.md), [following tables by name](tables-by-name.md), [writes that no feed carries](unfed-writes.md), [columns and conditions](columns-and-where.md), [keys only](keys-only.md), [whole transactions](whole-transactions.md), [what typed rows cost](cost-of-typed-rows.md), [rows ahead of the definitions](reading-ahead.md), [wide rows on a hot range](wide-rows.md), [why backfills miss their floor](backfill-floor.md), [schema changes within a long debt](schema-changes-in-a-debt.md), [the Python client](python-client.md) |
 | Sinks | [When rows may go](securing-rows.md), [proof for watermarks](proof-for-watermarks.md), [where they run](where-sinks-run.md) and [when they move](sinks-follow-health.md), [fencing](sink-fencing.md), [markers](sink-markers.md), [the readers' rule](readers-rule.md), [a destination's identity](sink-identity.md), [limits on size](size-limits.md), [receipts](receipts.md), [imports and leftover keys](sink-imports.md), [the driver and its suite](sink-driver.md), [routes and archives](routes-and-archives.md), [what an archive may destroy](archives-keep-everything.md), [blocks and DDLs](blocks-and-ddls.md), [Iceberg](iceberg.md), [OpenSearch](opensearch.md), [sweeping after a reload](sweep-after-reload.md), [Kafka's clear](kafka-clear.md), [a real broker](real-kafka.md), [tables in Kafka](tables-in-kafka.md), [moving from TiCDC](from-ticdc.md), [proving a copy](verify.md), [the audit](audit.md), [swaps at a replica](replica-swaps.md), [tables](tables-to-sinks.md), [fitting a destination](sink-convergence.md), [speed](sink-speed.md), [PostgreSQL](postgres.md), [its reloads](overwrite-and-sweep.md), [its constraints](sql-constraints.md), [replicas of tables](replicas.md), [their window](replica-window.md), [their rates](rates-of-tables.md) |
 | Right copies of tables | [Debts that follow tables](debts-follow-tables.md), [proving what an import left alone](proving-imports.md), [a million tables](a-million-tables.md), [the allow-list](allow-list.md) and [its replays](replays.md), [green means complete](incomplete.md), [rules that follow renames](lineage.md), [tables that are held back](held-tables.md), [sealed positions](sealed-positions.md), [the replicas' rules](replica-rules.md), [partitions when a key changes](partitions-across-keys.md), [a topic that has had every row](only-what-it-wrote.md), which replaces the inherited rows |

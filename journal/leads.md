@@ -164,6 +164,12 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 - A Kafka sink with no snapshot that was created again with fewer tables was seen to delete the others' rows from before the topic. A sink [no longer deletes such rows](only-what-it-wrote.md), and stops there. Those that it has written still go, as after `--remove-table`.
 - A change of a `*.*` subscription across many wide DDLs once took 15.1 s, which was thought to be near its timeout. The command gives a change two minutes more than the usual 15 s. Across 678 DDLs of a table of 900 columns, two changes took 0.6 and 1.2 s, and one after a restart 4.9 s.
 - A piece waits for its consumer with a message in hand. By reading, that holds only its own stream's turn to send pages, and the message's memory. The port ends a call that sits on memory which another wants, as `memory.TestACallThatSitsOnItsClaimIsEndedOnlyWhenAnotherWaits` and `TestSlowReadersHoldUpNoQuickOne` show.
+- A leg that sends through a frozen proxy's dictionary ignores its own context. By reading, it waits only until the server drops the silent connection, which takes at most 8.5 s, and only that proxy's legs wait behind it. A failed send ends the dictionary, and the leg then sends those changes itself. So it costs memory for a few seconds, and no row.
+- A proxied consumer that pauses does not claim the log, so its changes leave a full disk first. The log is only a cache: what it lacks is read again from the store, under the subscription's GC hold. That costs time.
+- `consume --ack` acknowledges what a pipe's reader has read and not handled. A pipe has no way back, so no writer can know more. The promise is stated so, and a file or a client library gives the stronger one.
+- `consume --ack` leaves the first `Clear` out of a new file. That file is a whole copy by itself. [Printing it always](bugs/consume-hides-clear-after-total-loss.md) was tried, and broke scripts that parse a first snapshot.
+- Redis with `del=` keeps a stale entry if a program reads a row before its change and caches it after the delete. The sink has done all that it promises by then, and never sees that write. A second, later delete would only move the race. It takes an expiry, or `set=`, where the sink writes the entries itself.
+- A copy that finds its tables by name, and has not said so, is wrong if it resumes before a rename. The stream has all that a copy by id needs, and the manual tells any other to give `--copy-by-name`. [Making that the default](bugs/copy-by-name-resumes-behind-itself.md) was built, and reloaded every replica's table at each rename.
 
 ## Never tested
 

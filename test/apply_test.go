@@ -1,6 +1,9 @@
 package test
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -77,4 +80,39 @@ func TestARepeatedApplyNamesThePullerThatHasYetToFollowIt(t *testing.T) {
 	_, err = etcd.Delete(t.Context(), silent)
 	check(t, err)
 	sh.prints(apply, "1 unchanged")
+}
+
+func TestAFileNamesRulesBesideItself(t *testing.T) {
+	sh := newShell(t)
+	sh.fails(`mkdir feeds; echo 'shop.a' >rules; echo 'not a rule' >feeds/rules; printf 'name: beside\ntables: ["@rules"]\n' >feeds/a.yaml
+		fairfeed apply -f feeds --dry-run`, "not a rule")
+}
+
+func TestAStepActsOnlyOnTheStateThatItsPlanSaw(t *testing.T) {
+	t.Parallel()
+	_, sh := bareStore(t)
+	startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir data`)
+	// The check of the first file's webhook comes once in the plan, and again in its step.
+	var checks atomic.Int32
+	hook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if checks.Add(1) == 2 {
+			sh.ok(`fairfeed subscription change second --add-prefix theirs/`)
+		}
+	}))
+	defer hook.Close()
+	sh.ok(`fairfeed subscription create second --prefix a/ --prefix b/; mkdir feeds; printf 'name: second\nprefixes: [a/]\n' >feeds/second.yaml
+		printf 'name: first\nprefixes: [c/]\nsink: ` + hook.URL + `\n' >feeds/first.yaml`)
+	sh.fails(`fairfeed apply -f feeds --force`, "only the first 1 of 2")
+	sh.prints(`fairfeed subscription describe second --yaml`, "b/", "theirs/")
+}
+
+func TestAFolderTakesOneSubscriptionBeforeItsSinkHasRun(t *testing.T) {
+	t.Parallel()
+	_, sh := bareStore(t)
+	sh.ok(`mkdir sinks feeds; for name in a b; do printf 'name: %s\nprefixes: [%s/]\nsink: file:lake\n' $name $name >feeds/$name.yaml; done`)
+	startServer(sh, `$serve --listen $FAIRFEED_SERVER --data-dir data --sink-dir sinks`)
+	sh.fails(`fairfeed apply -f feeds --force`, "feeds/a.yaml may have the same destination")
+	sh.equals(`ls sinks; fairfeed subscription list | grep '^[ab] ' || true`)
+	sh.fails(`fairfeed apply -f feeds/a.yaml --force; fairfeed subscription pause a; rm -rf sinks/lake/_fairfeed-owner* sinks/lake/part-0
+		fairfeed apply -f feeds/b.yaml --force`, `named "a"`)
 }

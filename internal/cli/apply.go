@@ -17,6 +17,8 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
@@ -38,6 +40,10 @@ type plan struct {
 	// asks says that data would be sent, reloaded or deleted.
 	asks  bool
 	steps []func() error
+	// state is the subscription as the plan saw it, or as its last step left it. A step acts on no other.
+	state *fairfeedv1.Subscription
+	// destination is as in Effects.
+	destination string
 }
 
 func newApplyCommand() *cobra.Command {
@@ -127,15 +133,37 @@ func (a *applier) planAll() ([]*plan, error) {
 		return nil, err
 	}
 	plans = slices.DeleteFunc(plans, func(p *plan) bool { return len(p.steps) == 0 })
+	if err := a.checkApart(plans); err != nil {
+		return nil, err
+	}
 	for _, sub := range list.GetSubscriptions() {
 		if name := sub.GetSpec().GetName(); a.prune && a.files[name].draft == nil {
-			plans = append(plans, &plan{name, "delete", []string{"Its position is lost. A sink's destination keeps its rows."}, true, []func() error{func() error {
-				_, err := call(a.invocation, a.api.DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: name})
+			step := func() error {
+				_, err := call(a.invocation, a.api.DeleteSubscription, &fairfeedv1.DeleteSubscriptionRequest{Name: name, IfEpoch: sub.IfEpoch})
 				return err
-			}}})
+			}
+			details := []string{"Its position is lost. A sink's destination keeps its rows."}
+			plans = append(plans, &plan{Name: name, Action: "delete", Details: details, asks: true, steps: []func() error{step}})
 		}
 	}
 	return plans, nil
+}
+
+// checkApart refuses two plans that would each pass alone, and of which the first would take the other's destination.
+func (a *applier) checkApart(plans []*plan) error {
+	for i, p := range plans {
+		for _, earlier := range plans[:i] {
+			if p.destination == "" || !subscription.MayBeOne(p.destination, earlier.destination) {
+				continue
+			}
+			file, other := a.files[p.Name], a.files[earlier.Name]
+			if sinkkind.Of(file.spec.Sink).IsFolder || len(file.ranges.Intersect(other.ranges)) > 0 {
+				return file.errorAt("sink", fmt.Errorf("%s may have the same destination, and each would delete the other's rows; "+
+					"choose another, or give each webhook a different receiver=NAME", other.path))
+			}
+		}
+	}
+	return nil
 }
 
 func (a *applier) plan(p *plan, file specFile) error {
@@ -149,13 +177,14 @@ func (a *applier) plan(p *plan, file specFile) error {
 			p.note("Start:", notation.Timestamp(want.StartTs))
 		}
 		request := &fairfeedv1.CreateSubscriptionRequest{Spec: want, SqlKeysOnly: file.sqlKeysOnly}
-		return addStep(a, p, file, a.api.CreateSubscription, request, &request.Preview, new(string))
+		return addStep(a, p, file, a.api.CreateSubscription, request, &request.Preview, func(string) {})
 	case err != nil:
 		return file.errorAt("", err)
 	case sub.GetEtcdError() != "":
 		return file.errorAt("", errors.New(sub.GetEtcdError()))
 	}
 	have := sub.GetSpec()
+	p.state = sub
 	if err := checkPermanent(file, have); err != nil {
 		return err
 	}
@@ -178,14 +207,17 @@ func (a *applier) plan(p *plan, file specFile) error {
 		if request.GetSink() != "" {
 			request.ChangesOnly, request.Snapshot = a.changesOnly, a.snapshot
 		}
-		if request.GetSink() != "" && differs("sink") {
-			p.Details = append(p.Details, "If that is another destination, it starts at the position, as after update --sink.")
-		}
-		errs = append(errs, addStep(a, p, file, a.api.UpdateSubscription, request, &request.Preview, new(string)))
+		errs = append(errs, addStep(a, p, file, a.api.UpdateSubscription, request, &request.Preview, func(string) {
+			if request.IfRevision = p.state.IfRevision; ofSink {
+				request.IfEpoch = p.state.IfEpoch
+			}
+		}))
 	}
 	change := func(request *fairfeedv1.ChangeSubscriptionRequest) {
 		request.Name, request.ChangesOnly, request.Snapshot, request.SqlKeysOnly = want.Name, a.changesOnly, a.snapshot, file.sqlKeysOnly
-		errs = append(errs, addStep(a, p, file, a.api.ChangeSubscription, request, &request.Preview, &request.Confirmed))
+		errs = append(errs, addStep(a, p, file, a.api.ChangeSubscription, request, &request.Preview, func(digest string) {
+			request.Confirmed, request.IfEpoch = digest, p.state.IfEpoch
+		}))
 	}
 	if ofRules {
 		change(rulesChange(want, differs))
@@ -241,22 +273,30 @@ func rulesChange(want *fairfeedv1.SubscriptionSpec, differs func(...string) bool
 	}
 }
 
-// addStep previews a request, and adds it to p with its effects. preview and confirmed point at those fields of the request.
+// addStep previews a request, and adds it to p with its effects. preview points at that field of the request.
+// pin has the request name p's state, and the digest of its preview's list.
 func addStep[Request proto.Message, Option any](
 	a *applier, p *plan, file specFile, method func(context.Context, Request, ...Option) (*fairfeedv1.Subscription, error),
-	request Request, preview *bool, confirmed *string,
+	request Request, preview *bool, pin func(digest string),
 ) error {
 	*preview = true
 	sub, err := call(a.invocation, method, request)
-	*preview, *confirmed = false, sub.GetListChange().GetDigest()
+	*preview, p.destination = false, sub.GetEffects().GetDestination()
+	if sub.GetEffects().GetMoves() {
+		p.note("Moves:", "to another destination, which starts at the position")
+	}
+	if sub.GetEffects().GetEmpties() {
+		p.note("Emptied:", "its topics, which get a delete of each row that they have had")
+	}
 	for _, line := range listLines(sub.GetListChange()) {
 		p.note(line[0], line[1])
 	}
 	p.noteScope("Loaded:", sub.GetEffects().GetLoaded())
 	p.noteScope("Reloaded:", sub.GetEffects().GetReloaded())
 	p.noteScope("Deleted:", sub.GetEffects().GetDeleted())
-	p.steps = append(p.steps, func() error {
-		_, err := call(a.invocation, method, request)
+	p.steps = append(p.steps, func() (err error) {
+		pin(sub.GetListChange().GetDigest())
+		p.state, err = call(a.invocation, method, request)
 		return file.errorAt("", err)
 	})
 	return file.errorAt("", err)

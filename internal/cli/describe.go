@@ -45,7 +45,11 @@ func newDescribeCommand() *cobra.Command {
 			spec, implied := sub.GetSpec(), sub.GetImpliedRules()
 			spec.Tables = filter.Append(spec.Tables, implied.GetTables())
 			spec.Columns, spec.Where = append(spec.Columns, implied.GetColumns()...), append(spec.Where, implied.GetWhere()...)
-			return writeYAML(cmd.OutOrStdout(), spec)
+			var more []specField
+			if sub.GetSqlKeysOnly() {
+				more = []specField{{"sql_keys_only", []string{"true"}}}
+			}
+			return writeYAML(cmd.OutOrStdout(), spec, more...)
 		}
 		return in.show(sub, func(p page) {
 			p.settings(sub)
@@ -98,6 +102,9 @@ func (p page) settings(sub *fairfeedv1.Subscription) {
 		p.row("Reason:", reason)
 	}
 	p.followed(sub)
+	if sub.GetSqlKeysOnly() {
+		p.row("SQL keys only:", "yes; whatever is spelt like a row of a table that TiDB does not have is left out")
+	}
 	if spec.GetCopy() != fairfeedv1.SubscriptionSpec_COPY_UNSPECIFIED {
 		p.row("Copy:", strings.ToLower(spec.GetCopy().String()))
 	}

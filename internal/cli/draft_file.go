@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,12 +23,14 @@ var fileFields = map[string]struct {
 	list bool
 	// spaced says that an item may have spaces without quotes.
 	spaced bool
+	// ofTables says that an item may be @FILE.
+	ofTables bool
 }{
 	"name":            {},
-	"tables":          {flag: "table", list: true},
+	"tables":          {flag: "table", list: true, ofTables: true},
 	"columns":         {flag: "columns", list: true, spaced: true},
 	"where":           {flag: "where", list: true, spaced: true},
-	"new_tables":      {flag: "new-tables", list: true},
+	"new_tables":      {flag: "new-tables", list: true, ofTables: true},
 	"swaps":           {flag: "swaps"},
 	"renames":         {flag: "renames"},
 	"prefixes":        {flag: "prefix", list: true},
@@ -62,7 +65,7 @@ func (d *draft) load(cmd *cobra.Command, path string) error {
 	fields, err := parseFields(text)
 	lines := linesWithTags(text)
 	for i := 0; err == nil && i < len(fields); i += 2 {
-		err = cmp.Or(checkTags(fields[i+1], lines), checkEscapes(fields[i+1], text), d.setField(cmd.Flags(), fields[i], fields[i+1]))
+		err = cmp.Or(checkTags(fields[i+1], lines), checkEscapes(fields[i+1], text), d.setField(cmd.Flags(), filepath.Dir(path), fields[i], fields[i+1]))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -143,7 +146,8 @@ func checkEscapes(value *yaml.Node, source []byte) error {
 	return nil
 }
 
-func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
+// setField looks in folder for the files that a value names.
+func (d *draft) setField(flags *pflag.FlagSet, folder string, name, value *yaml.Node) error {
 	field, known := fileFields[name.Value]
 	if !known {
 		return fmt.Errorf("line %d: unknown field %q; the fields are %s",
@@ -167,6 +171,9 @@ func (d *draft) setField(flags *pflag.FlagSet, name, value *yaml.Node) error {
 		if d.items = append(d.items, fileItem{name.Value, text, item.Line}); field.flag == "" {
 			d.spec.Name = text
 			continue
+		}
+		if path, isFile := strings.CutPrefix(text, "@"); isFile && field.ofTables && !filepath.IsAbs(path) {
+			text = "@" + filepath.Join(folder, path)
 		}
 		err := flags.Lookup(field.flag).Value.Set(text)
 		if field.list && !field.spaced && err == nil {

@@ -26,6 +26,8 @@ import (
 type specFile struct {
 	path string
 	*draft
+	// ranges has the keys that it would take at its destination.
+	ranges keys.Set
 }
 
 // readSpecFiles reads files, and the YAML files in and below folders, but for hidden ones.
@@ -87,7 +89,7 @@ func walkYAML(folder string, seen map[string]bool, visit func(path string)) erro
 func readSpecFile(cmd *cobra.Command, path string) (specFile, error) {
 	fields := new(cobra.Command)
 	fields.SetIn(cmd.InOrStdin())
-	file := specFile{path, newDraft(fields.Flags())}
+	file := specFile{path: path, draft: newDraft(fields.Flags())}
 	readNumbersAsDecimal(fields)
 	if err := file.load(fields, path); err != nil {
 		return file, err
@@ -99,7 +101,9 @@ func readSpecFile(cmd *cobra.Command, path string) (specFile, error) {
 	}
 	spec, err := file.finish(nil)
 	if err == nil {
-		_, err = subscription.ParseSpec(spec)
+		var parsed subscription.Spec
+		parsed, err = subscription.ParseSpec(spec)
+		file.ranges = parsed.Ranges
 	}
 	// A replica has its parts in its URI.
 	if sinks := new(sink.Host); err == nil && spec.Parts > 1 && sinks.OwnParts(spec.Sink) > 0 {
@@ -111,6 +115,9 @@ func readSpecFile(cmd *cobra.Command, path string) (specFile, error) {
 // checkItem finds what is wrong with one value, whatever the others are.
 func (f specFile) checkItem(item fileItem) (err error) {
 	alone := &fairfeedv1.SubscriptionSpec{Name: "any", Tables: []string{"*.*"}}
+	if fileFields[item.field].ofTables && strings.HasPrefix(item.text, "@") { // Its rules are checked with all the others.
+		return nil
+	}
 	switch item.field {
 	case "name":
 		alone.Name = item.text
@@ -227,9 +234,10 @@ func keysOf(spec *fairfeedv1.SubscriptionSpec) keys.Set {
 	return set
 }
 
-func writeYAML(out io.Writer, spec *fairfeedv1.SubscriptionSpec) error {
+// writeYAML writes a spec, and some fields that no spec has.
+func writeYAML(out io.Writer, spec *fairfeedv1.SubscriptionSpec, more ...specField) error {
 	file := &yaml.Node{Kind: yaml.MappingNode}
-	for _, field := range fieldsOf(spec) {
+	for _, field := range append(fieldsOf(spec), more...) {
 		if len(field.values) == 0 {
 			continue
 		}

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/budget"
@@ -179,7 +182,7 @@ func (s *sequencer) reach() uint64 {
 		return s.resolved
 	}
 	for id, ts := range s.unchanged.Altered {
-		s.byTable.altered[id] = max(s.byTable.altered[id], ts)
+		s.byTable.alter(id, ts, s.passedTS)
 	}
 	return s.unchanged.ToTs
 }
@@ -215,10 +218,10 @@ func (s *sequencer) release() error {
 	defer s.held.DropThrough(s.passTo)
 	s.passedTS = max(s.passedTS, min(s.held.Newest(), s.passTo))
 	for encoded, err := range s.held.Through(s.passTo) {
-		if err == nil {
-			err = s.passChanges(encoded)
-		}
 		if err != nil {
+			return status.Errorf(codes.Unavailable, "cannot read back the changes that waited for a schema change: %v", err)
+		}
+		if err := s.passChanges(encoded); err != nil {
 			return err
 		}
 	}
@@ -236,7 +239,7 @@ func (s *sequencer) takeNews() error {
 		if c.ts <= s.limit { // It lists the tables that the stream begins with.
 			continue
 		}
-		if awaited := s.byTable.note(c); c.ts <= s.passTo && (!awaited || c.concernsAll()) {
+		if awaited := s.byTable.note(c, s.passedTS); c.ts <= s.passTo && (!awaited || c.concernsAll()) {
 			back, s.misled = min(back, c.ts-1), s.misled || !awaited
 		}
 	}
@@ -257,7 +260,12 @@ func (s *sequencer) takeBack(ts uint64) error {
 	}
 	s.held.DropAll()
 	s.overflow, s.passedTS = errTakenBack, ts
-	return s.rewind(&fairfeedv1.Rewind{Ranges: s.part.Clip(schema.TableKeys).Proto(), Ts: ts})
+	for _, some := range s.part.Clip(schema.TableKeys).EventSized() {
+		if err := s.rewind(&fairfeedv1.Rewind{Ranges: some.Proto(), Ts: ts}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *sequencer) rewind(rewind *fairfeedv1.Rewind) error {

@@ -3,9 +3,16 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -16,6 +23,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -87,6 +95,24 @@ func TestPiecesThatCouldWaitLeaveHalfOfTheDisk(t *testing.T) {
 	}
 	if s.overflow != nil || disk.Used() < disk.Limit()/2 {
 		t.Errorf("it stopped them with %d bytes on the disk, and %v", disk.Used(), s.overflow)
+	}
+}
+
+// A client gives up at an error that has no code.
+func TestAStreamWhoseDiskLosesItsChangesMayBeTriedAgain(t *testing.T) {
+	dir := t.TempDir()
+	s := newSequencer(merge.Config{Memory: budget.New(64 << 10), Plan: new(pullerv1.Plan), Changes: func([]byte) error { return nil }}, scratch.Open(dir, 1<<30))
+	s.filter = func(encoded []byte) []byte { return encoded }
+	for !s.held.Spilled() {
+		s.sift(change.Append(nil, &change.Change{Key: []byte(row.Range(1).Start), CommitTS: 1, Value: make([]byte, 10<<10)}))
+	}
+	files, _ := filepath.Glob(dir + "/*")
+	for _, file := range files {
+		_ = os.Truncate(file, 0)
+	}
+	s.resolved = 1
+	if _, err := s.follow(merge.Course{}); status.Code(err) != codes.Unavailable {
+		t.Errorf("it ends with %v", err)
 	}
 }
 
@@ -204,5 +230,36 @@ func TestRowsThatWentAheadAreNotRepeatedWhenLaterOnesCannotBeHeld(t *testing.T) 
 	a.expect(t, position.Position{TS: 10}, 20, "16")
 	if !a.expect(t, position.Position{TS: 20}, 30, "16").Restart {
 		t.Fatal("it does not read again what it has dropped")
+	}
+}
+
+func TestALaterSchemaChangeOfItsTableDoesNotExcuseOneWithNoDiff(t *testing.T) {
+	a, at := newAheadStream(), position.Position{TS: 10}
+	a.byTable = &byTable{tables: map[int64]int64{1: 1}, altered: map[int64]alteration{}, waiting: sorter.New(a.memory, nil)}
+	a.schemas.fresh.unchanged = &pullerv1.Unchanged{AfterTs: 10, ToTs: 17}
+	a.commit(16)
+	a.expect(t, at, 10, "16")
+	a.schemas.fresh.unchanged = &pullerv1.Unchanged{AfterTs: 10, ToTs: 20, Altered: map[int64]uint64{1: 19}}
+	a.expect(t, at, 10, "16")
+	a.schemas.fresh.resolved, a.schemas.fresh.changes = 18, []*schemaChange{{ts: 15, tables: []*fairfeedv1.TableChange{{After: &fairfeedv1.Table{Id: 1}}}}}
+	a.expect(t, at, 14, "16, rewind to 14")
+}
+
+func TestRowsOfVeryManyRangesAreTakenBackInEventsThatFit(t *testing.T) {
+	a := newAheadStream()
+	a.part = nil
+	for id := range int64(200_000) {
+		a.part = append(a.part, row.Range(2*id+1))
+	}
+	var rewound keys.Set
+	a.out.Event = func(event *fairfeedv1.SubscribeResponse) error {
+		if rewound = append(rewound, keys.SetFromProto(event.GetRewind().Ranges)...); proto.Size(event) > 4<<20 {
+			t.Errorf("an event has %d bytes, which a client of gRPC refuses by default", proto.Size(event))
+		}
+		return nil
+	}
+	a.passedTS = 16
+	if err := a.takeBack(14); err != nil || !slices.Equal(rewound, a.part) {
+		t.Errorf("it took back %d ranges of %d, with %v", len(rewound), len(a.part), err)
 	}
 }

@@ -26,7 +26,7 @@ func mergeTables(ctx context.Context, config merge.Config, s *sequencer, narrow 
 	t := &tableStream{sequencer: s, ids: make(map[int64]int64), shows: func(int64) bool { return true }, stopped: func(uint64, string) {}}
 	t.filter, t.begin = t.followed, t.listTables
 	if s.schemas.byTable = orderByTable; orderByTable {
-		s.byTable = &byTable{tables: t.ids, altered: make(map[int64]uint64), waiting: sorter.New(s.memory, nil)}
+		s.byTable = &byTable{tables: t.ids, altered: make(map[int64]alteration), waiting: sorter.New(s.memory, nil)}
 		defer s.byTable.waiting.DropAll()
 	}
 	holdings := s.schemas.holdings

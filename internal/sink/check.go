@@ -1,6 +1,7 @@
 package sink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,8 +34,8 @@ func (h *Host) Validate(uri string) error {
 }
 
 // Check says what would keep a sink from running, or else what is at its destination. It asks every
-// runner, since a part may move to any, and each has its own secrets, directory and network. A passive check creates nothing.
-func (h *Host) Check(ctx context.Context, sink Sink, passive bool) (*peerv1.CheckSinkResponse, error) {
+// runner, since a part may move to any, and each has its own secrets, directory and network. A dry check creates nothing.
+func (h *Host) Check(ctx context.Context, sink Sink, dry bool) (*peerv1.CheckSinkResponse, error) {
 	if err := h.Validate(sink.URI); err != nil {
 		return nil, err
 	}
@@ -54,7 +55,9 @@ func (h *Host) Check(ctx context.Context, sink Sink, passive bool) (*peerv1.Chec
 	var asking sync.WaitGroup
 	for i, runner := range runners {
 		asking.Go(func() {
-			replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), checkRequest(sink, passive))
+			request := checkRequest(sink, dry)
+			request.Dry = dry
+			replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), request)
 		})
 	}
 	asking.Wait()
@@ -104,11 +107,14 @@ func ask(ctx context.Context, runner peerv1.SinksClient, request *peerv1.CheckSi
 	return reply, err
 }
 
-// agree returns the common finding of the runners that have answered.
+// agree returns the common finding of the runners that have answered. In a dry check, one of release 5f0f7990 may name no place.
 func agree(runners []roster.Runner, replies []*peerv1.CheckSinkResponse) (*peerv1.CheckSinkResponse, error) {
-	first := slices.IndexFunc(replies, func(reply *peerv1.CheckSinkResponse) bool { return reply != nil })
+	first := slices.IndexFunc(replies, func(reply *peerv1.CheckSinkResponse) bool { return reply.GetPlace() != "" })
+	if first < 0 {
+		return cmp.Or(replies...), nil
+	}
 	for i, reply := range replies {
-		if reply != nil && reply.Place != replies[first].Place {
+		if reply.GetPlace() != "" && reply.Place != replies[first].Place {
 			return nil, status.Errorf(codes.FailedPrecondition, "the URI leads %s to %s, and %s to %s; all must reach the same destination, so look for a missing mount",
 				runners[first].Address, replies[first].Place, runners[i].Address, reply.Place)
 		}
@@ -131,7 +137,7 @@ func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest
 	ctx, cancel := context.WithTimeoutCause(ctx, checkTimeout, fmt.Errorf("no answer within %s", checkTimeout))
 	defer cancel()
 	var found destination.Finding
-	c.env.Passive = request.GetPassive()
+	c.env.Dry, c.env.Passive = request.GetPassive(), request.GetPassive() && !request.GetDry()
 	target, err := Parse(request.GetUri())
 	if err == nil && !finishes(ctx, checkPatience, func() {
 		err = contain.Run(func() (err error) {

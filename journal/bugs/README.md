@@ -435,6 +435,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
+- [A stream fails for good if its puller's disk loses the changes that it holds](unreadable-held-changes-end-a-stream.md)
+- [A `Rewind` of very many ranges is too large for a client](rewind-outgrows-an-event.md)
+- [In order by table, rows that passed a DDL with no diff are not taken back](later-ddl-excuses-one-with-no-diff.md)
 - [A slow worker could acknowledge nothing of a backlog](backlog-has-no-checkpoint.md)
 - [Python's acknowledgements ended when the token's file was away](python-acks-end-at-token-rotation.md)
 - [A Python program was not told that its turn was over](python-hides-lost-turn.md)
@@ -503,6 +506,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [Dead letters go to one machine's own disk if its mount is missing](dead-letters-below-a-missing-mount.md)
 - [A DDL repeats old rows to readers of events, if the sink has several parts](moved-rows-repeat-for-events.md)
 - [A table's topic did not tell of a skipped row](table-topics-hide-skipped-rows.md)
 - [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)
@@ -766,6 +770,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The command line and HTTP
 
+- [`@FILE` in a YAML file is refused, or read from another folder](rules-file-of-a-yaml-file.md)
+- [A subscription does not say that it leaves out keys among the tables](described-file-lacks-sql-keys-only.md)
+- [`apply` acts on a subscription that has changed since its plan](apply-overwrites-a-change-made-meanwhile.md)
+- [Two new subscriptions are both given one folder](two-files-take-one-folder.md)
+- [`apply`'s plan leaves out what a change of a sink sends](plan-hides-emptied-topic.md)
+- [`apply` changes some subscriptions, and then fails at a bad file](bad-file-is-half-applied.md)
 - [`check` failed a sound store for a DDL](check-fails-at-converted-column.md)
 - [`check` passed for time and rows that it had not compared](check-passes-what-it-did-not-compare.md)
 - [`from-ticdc` changed what settings meant](from-ticdc-changes-meanings.md)

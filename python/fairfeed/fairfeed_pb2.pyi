@@ -322,7 +322,7 @@ class Edit(_message.Message):
     def __init__(self, edition: _Optional[int] = ..., former_tables: _Optional[_Iterable[str]] = ..., former_columns: _Optional[_Iterable[str]] = ..., former_where: _Optional[_Iterable[str]] = ..., former_new_tables: _Optional[_Iterable[str]] = ..., former_allow_list: _Optional[bytes] = ..., brings: _Optional[_Union[Edit.Brings, str]] = ..., scan: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., clear: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., divided: bool = ..., rescan: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., unscanned_adds: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., passed: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., merged: bool = ..., reassigns: bool = ..., scans_moved: bool = ..., former_division: _Optional[_Union[FormerDivision, _Mapping]] = ...) -> None: ...
 
 class Effects(_message.Message):
-    __slots__ = ["deleted", "loaded", "reloaded"]
+    __slots__ = ["deleted", "destination", "empties", "loaded", "moves", "reloaded"]
     class Scope(_message.Message):
         __slots__ = ["count", "ranges", "tables"]
         COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -333,12 +333,18 @@ class Effects(_message.Message):
         tables: _containers.RepeatedScalarFieldContainer[str]
         def __init__(self, ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., tables: _Optional[_Iterable[str]] = ..., count: _Optional[int] = ...) -> None: ...
     DELETED_FIELD_NUMBER: _ClassVar[int]
+    DESTINATION_FIELD_NUMBER: _ClassVar[int]
+    EMPTIES_FIELD_NUMBER: _ClassVar[int]
     LOADED_FIELD_NUMBER: _ClassVar[int]
+    MOVES_FIELD_NUMBER: _ClassVar[int]
     RELOADED_FIELD_NUMBER: _ClassVar[int]
     deleted: Effects.Scope
+    destination: str
+    empties: bool
     loaded: Effects.Scope
+    moves: bool
     reloaded: Effects.Scope
-    def __init__(self, loaded: _Optional[_Union[Effects.Scope, _Mapping]] = ..., reloaded: _Optional[_Union[Effects.Scope, _Mapping]] = ..., deleted: _Optional[_Union[Effects.Scope, _Mapping]] = ...) -> None: ...
+    def __init__(self, loaded: _Optional[_Union[Effects.Scope, _Mapping]] = ..., reloaded: _Optional[_Union[Effects.Scope, _Mapping]] = ..., deleted: _Optional[_Union[Effects.Scope, _Mapping]] = ..., moves: bool = ..., destination: _Optional[str] = ..., empties: bool = ...) -> None: ...
 
 class Export(_message.Message):
     __slots__ = ["catalog_id", "claim", "cluster_id", "current", "format_version", "holds", "next_after", "old_cluster_gone", "scan_cap", "subscriptions"]
@@ -1143,7 +1149,7 @@ class SubscribeResponse(_message.Message):
     def __init__(self, opened: _Optional[_Union[Opened, _Mapping]] = ..., changes: _Optional[_Union[Changes, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., snapshot_finished: _Optional[_Union[SnapshotFinished, _Mapping]] = ..., rewind: _Optional[_Union[Rewind, _Mapping]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., clear: _Optional[_Union[PartKeys, _Mapping]] = ..., reassigned: _Optional[_Union[PartKeys, _Mapping]] = ..., clear_own: _Optional[_Union[PartKeys, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., tables: _Optional[_Union[Tables, _Mapping]] = ..., schema_change: _Optional[_Union[SchemaChange, _Mapping]] = ..., transactions: _Optional[_Union[Transactions, _Mapping]] = ...) -> None: ...
 
 class Subscription(_message.Message):
-    __slots__ = ["awaits_import", "checkpoint_ts", "collector_lifetime_seconds", "create_time", "edition", "effects", "etcd_error", "generation", "hold_expire_time", "implied_rules", "lack_count", "lacks", "list_change", "now_ts", "over_capacity", "parts", "passed_keys", "protection", "resolved_ts", "scan", "shards", "silent_pullers", "slowest_shards", "spec", "start_ts", "state", "state_reason", "table_count", "table_names", "watermark_ts"]
+    __slots__ = ["awaits_import", "checkpoint_ts", "collector_lifetime_seconds", "create_time", "edition", "effects", "etcd_error", "generation", "hold_expire_time", "if_epoch", "if_revision", "implied_rules", "lack_count", "lacks", "list_change", "now_ts", "over_capacity", "parts", "passed_keys", "protection", "resolved_ts", "scan", "shards", "silent_pullers", "slowest_shards", "spec", "sql_keys_only", "start_ts", "state", "state_reason", "table_count", "table_names", "watermark_ts"]
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     AWAITS_IMPORT_FIELD_NUMBER: _ClassVar[int]
@@ -1157,6 +1163,8 @@ class Subscription(_message.Message):
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     HELD: Subscription.State
     HOLD_EXPIRE_TIME_FIELD_NUMBER: _ClassVar[int]
+    IF_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    IF_REVISION_FIELD_NUMBER: _ClassVar[int]
     IMPLIED_RULES_FIELD_NUMBER: _ClassVar[int]
     LACKS_FIELD_NUMBER: _ClassVar[int]
     LACK_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -1176,6 +1184,7 @@ class Subscription(_message.Message):
     SILENT_PULLERS_FIELD_NUMBER: _ClassVar[int]
     SLOWEST_SHARDS_FIELD_NUMBER: _ClassVar[int]
     SPEC_FIELD_NUMBER: _ClassVar[int]
+    SQL_KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
     START_TS_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     STATE_REASON_FIELD_NUMBER: _ClassVar[int]
@@ -1192,6 +1201,8 @@ class Subscription(_message.Message):
     etcd_error: str
     generation: int
     hold_expire_time: _timestamp_pb2.Timestamp
+    if_epoch: int
+    if_revision: int
     implied_rules: ImpliedRules
     lack_count: int
     lacks: _containers.RepeatedCompositeFieldContainer[Lack]
@@ -1207,13 +1218,14 @@ class Subscription(_message.Message):
     silent_pullers: _containers.RepeatedScalarFieldContainer[str]
     slowest_shards: _containers.RepeatedCompositeFieldContainer[ShardStatus]
     spec: SubscriptionSpec
+    sql_keys_only: bool
     start_ts: int
     state: Subscription.State
     state_reason: str
     table_count: int
     table_names: _containers.RepeatedScalarFieldContainer[str]
     watermark_ts: int
-    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., edition: _Optional[int] = ..., state: _Optional[_Union[Subscription.State, str]] = ..., state_reason: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., watermark_ts: _Optional[int] = ..., checkpoint_ts: _Optional[int] = ..., now_ts: _Optional[int] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., scan: _Optional[_Union[ScanStatus, _Mapping]] = ..., shards: _Optional[_Union[ShardCounts, _Mapping]] = ..., slowest_shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., hold_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., collector_lifetime_seconds: _Optional[float] = ..., over_capacity: _Optional[str] = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., awaits_import: bool = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ..., silent_pullers: _Optional[_Iterable[str]] = ..., etcd_error: _Optional[str] = ..., protection: _Optional[_Union[Protection, _Mapping]] = ..., table_count: _Optional[int] = ..., table_names: _Optional[_Iterable[str]] = ..., list_change: _Optional[_Union[ListChange, _Mapping]] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., implied_rules: _Optional[_Union[ImpliedRules, _Mapping]] = ...) -> None: ...
+    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., edition: _Optional[int] = ..., state: _Optional[_Union[Subscription.State, str]] = ..., state_reason: _Optional[str] = ..., resolved_ts: _Optional[int] = ..., watermark_ts: _Optional[int] = ..., checkpoint_ts: _Optional[int] = ..., now_ts: _Optional[int] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., scan: _Optional[_Union[ScanStatus, _Mapping]] = ..., shards: _Optional[_Union[ShardCounts, _Mapping]] = ..., slowest_shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., hold_expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., collector_lifetime_seconds: _Optional[float] = ..., over_capacity: _Optional[str] = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., awaits_import: bool = ..., lacks: _Optional[_Iterable[_Union[Lack, _Mapping]]] = ..., lack_count: _Optional[int] = ..., silent_pullers: _Optional[_Iterable[str]] = ..., etcd_error: _Optional[str] = ..., protection: _Optional[_Union[Protection, _Mapping]] = ..., table_count: _Optional[int] = ..., table_names: _Optional[_Iterable[str]] = ..., list_change: _Optional[_Union[ListChange, _Mapping]] = ..., if_epoch: _Optional[int] = ..., if_revision: _Optional[int] = ..., sql_keys_only: bool = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., implied_rules: _Optional[_Union[ImpliedRules, _Mapping]] = ...) -> None: ...
 
 class SubscriptionSpec(_message.Message):
     __slots__ = ["columns", "copy", "copy_by_name", "keys_only", "name", "new_tables", "parts", "prefixes", "previous_values", "priority", "ranges", "renames", "scan_rows_per_second", "sink", "start", "start_ts", "swaps", "tables", "where"]

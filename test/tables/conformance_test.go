@@ -147,7 +147,7 @@ func (r *trial) begin() {
 		CREATE TABLE b LIKE a; INSERT b SELECT id + 10, n + 100, price, note FROM a;
 		CREATE TABLE p (id INT PRIMARY KEY, n INT) PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (10), PARTITION p1 VALUES LESS THAN (999));
 		INSERT p SELECT id, n FROM a`)
-	r.ask("create", fmt.Sprintf("--table '%s.*' --renames=drop --parts %d --sink '%s' %s", r.database, cmp.Or(r.parts, 1), r.uri, r.archiveFlags()))
+	r.ask("create", fmt.Sprintf("--table '%s.*' --parts %d --sink '%s' %s", r.database, cmp.Or(r.parts, 1), r.uri, r.archiveFlags()))
 	r.t.Cleanup(func() {
 		_, _ = r.api.DeleteSubscription(context.Background(), &fairfeedv1.DeleteSubscriptionRequest{Name: r.database})
 	})

@@ -103,7 +103,7 @@ func (r *sqlReplica) command(verb, arguments string, wants ...string) {
 func (r *sqlReplica) create(uri, flags string) *sqlReplica {
 	r.t.Helper()
 	r.source.landed()
-	r.command("create", fmt.Sprintf("--table '%s.*' --renames=drop --sink '%s' %s", quote(r.database), uri, flags))
+	r.command("create", fmt.Sprintf("--table '%s.*' --sink '%s' %s", quote(r.database), uri, flags))
 	request := &fairfeedv1.DeleteSubscriptionRequest{Name: r.name}
 	r.t.Cleanup(func() { _, _ = r.front.api.DeleteSubscription(context.Background(), request) }) // The pullers have room for only so many.
 	return r

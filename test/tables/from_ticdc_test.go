@@ -124,7 +124,7 @@ func TestAReaderWhoRunsTheDDLMessagesHasTheSourcesTables(t *testing.T) {
 			s, random := k.createDatabase(t, readers), rand.New(rand.NewPCG(*seed, 4))
 			r, seen := k.newReplica(s, target, readers), map[string]bool{}
 			r.run("SET sql_mode = ''; CREATE DATABASE " + readers)
-			k.create(s, readers, "all?ddl=true&partition-num=1&readers="+readers)
+			k.create(s, readers, "all?ddl=true&partition-num=1&readers="+readers, "--renames=drop")
 			follow := func() (kinds []string) {
 				k.awaitSink(t, readers, s.landed())
 				for _, record := range k.records(t, readers+".") {

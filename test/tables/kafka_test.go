@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,7 +31,7 @@ func startTopicsOn(t *testing.T, brokers *brokers) topics {
 
 func (k topics) create(s *session, name, rest string, flags ...string) {
 	s.t.Helper()
-	k.expect(s.t, fmt.Sprintf("fairfeed subscription create %s --timeout 2m --table '%s.*' --renames=drop --sink %s %s", name, quote(s.database), k.uri(name+"."+rest), strings.Join(flags, " ")))
+	k.expect(s.t, fmt.Sprintf("fairfeed subscription create %s --timeout 2m --table '%s.*' --sink %s %s", name, quote(s.database), k.uri(name+"."+rest), strings.Join(flags, " ")))
 }
 
 func (k topics) mustEqual(s *session, names ...string) {
@@ -40,6 +41,12 @@ func (k topics) mustEqual(s *session, names ...string) {
 		compareLines(s.t, name, canalCopy(s.t, k.records(s.t, name+".")), s.canalRows())
 	}
 }
+
+// Only the files of SQL that would meet a default stop are played without it.
+var (
+	flagsForFile = map[string]string{"other-databases": "--renames=drop"}
+	replacesKeys = []string{"added-defaults", "key-gained-later", "odd-keys", "other-databases", "other-ddl"}
+)
 
 func TestTopicsEqualMySQLsOwnSelect(t *testing.T) {
 	t.Parallel()
@@ -51,7 +58,11 @@ func TestTopicsEqualMySQLsOwnSelect(t *testing.T) {
 		playing.Go(func() error {
 			t.Run(name, func(t *testing.T) {
 				s := k.createDatabase(t, name)
-				k.create(s, name, []string{"all", "{schema}.{table}"}[i%2]+"?protocol=canal-json&replaced-key=broadcast")
+				rest := []string{"all", "{schema}.{table}"}[i%2] + "?protocol=canal-json"
+				if slices.Contains(replacesKeys, name) {
+					rest += "&replaced-key=broadcast"
+				}
+				k.create(s, name, rest, flagsForFile[name])
 				for paragraph := range strings.SplitSeq(string(must(os.ReadFile(file))), "\n\n") {
 					t.Logf("playing %.60q", paragraph)
 					s.run(paragraph)
@@ -72,9 +83,9 @@ func TestTopicsEqualMySQLAfterRandomSQLAndFailures(t *testing.T) {
 	s, random := k.createDatabase(t, "shop"), rand.New(rand.NewPCG(*seed, 1))
 	s.run("CREATE DATABASE elsewhere; SET sql_mode = ''")
 	s.run("CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t")
-	k.create(s, "each", "{table}?replaced-key=broadcast")
-	k.create(s, "one", "topic?replaced-key=broadcast")
-	k.create(s, "hashed", "{table}?replaced-key=broadcast&partition=index-value&matcher.1=*.u&partition.1=table")
+	k.create(s, "each", "{table}?replaced-key=broadcast", "--renames=drop")
+	k.create(s, "one", "topic?replaced-key=broadcast", "--renames=drop")
+	k.create(s, "hashed", "{table}?replaced-key=broadcast&partition=index-value&matcher.1=*.u&partition.1=table", "--renames=drop")
 	for i := 1; i <= *statements && !t.Failed(); i++ {
 		statement := expand("{statement}", random)
 		_, err := s.conn.ExecContext(t.Context(), statement)

@@ -57,7 +57,7 @@ func TestDestinationsOutlastTPCCAndKills(t *testing.T) {
 	s.run("CREATE TABLE copied (id INT PRIMARY KEY, price DECIMAL(10,2))")
 	s.landed()
 	for name, to := range all {
-		f.expect(t, fmt.Sprintf("until fairfeed subscription create %s --timeout 2m --table 'tpcc.*' --renames=drop --sink '%s'; do sleep 1; done", name, to.uri))
+		f.expect(t, fmt.Sprintf("until fairfeed subscription create %s --timeout 2m --table 'tpcc.*' --sink '%s'; do sleep 1; done", name, to.uri))
 	}
 	tpcc := func(arguments string) {
 		arguments = fmt.Sprintf("tpcc --host %s --port %s --db tpcc --warehouses 1 %s", f.host, f.port, arguments)

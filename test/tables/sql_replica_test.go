@@ -124,7 +124,7 @@ func (g replicaRig) startAgain(r *sqlReplica) {
 
 func (g replicaRig) playFile(t *testing.T, name, script string) {
 	s, r := g.start(t, name, "DO 0")
-	r.create(g.lenientURI(""), "")
+	r.create(g.lenientURI(""), flagsForFile[name])
 	for paragraph := range strings.SplitSeq(script, "\n\n") {
 		// MySQL numbers the rows for a new primary key. The front adds the key first, which only the same kind of server can follow.
 		if r.kind == postgreSQL && strings.Contains(paragraph, "ADD serial INT AUTO_INCREMENT PRIMARY KEY") {
@@ -141,7 +141,7 @@ func (g replicaRig) randomSQL(t *testing.T) {
 	const betweenComparisons = 25
 	s, r := g.start(t, "random", `CREATE DATABASE elsewhere; SET sql_mode = '';
 		CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id; CREATE TABLE u SELECT * FROM t; CREATE TABLE elsewhere.v LIKE t`)
-	r.create(g.lenientURI("parts=3"), "")
+	r.create(g.lenientURI("parts=3"), "--renames=drop")
 	random := rand.New(rand.NewPCG(*seed, 1))
 	for i := 1; i <= *statements; i++ {
 		statement := expand("{statement}", random)

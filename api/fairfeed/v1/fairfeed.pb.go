@@ -1738,7 +1738,12 @@ type Subscription struct {
 	TableNames []string `protobuf:"bytes,51,rep,name=table_names,json=tableNames,proto3" json:"table_names,omitempty"`
 	// Set only in the reply to a create, a change or a seek of tables.
 	ListChange *ListChange `protobuf:"bytes,150,opt,name=list_change,json=listChange,proto3" json:"list_change,omitempty"`
-	// Set only in the reply to a preview of a create or a change.
+	// What a request must give as if_epoch and if_revision to act only on this state.
+	IfEpoch    *uint64 `protobuf:"varint,160,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	IfRevision *uint64 `protobuf:"varint,161,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	// Its keys include some among TiDB's tables that it leaves out, so a create needs sql_keys_only. Set like table_names.
+	SqlKeysOnly bool `protobuf:"varint,162,opt,name=sql_keys_only,json=sqlKeysOnly,proto3" json:"sql_keys_only,omitempty"`
+	// Set only in the reply to a preview of a create, a change or an update.
 	Effects       *Effects      `protobuf:"bytes,151,opt,name=effects,proto3" json:"effects,omitempty"`
 	ImpliedRules  *ImpliedRules `protobuf:"bytes,152,opt,name=implied_rules,json=impliedRules,proto3" json:"implied_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1969,6 +1974,27 @@ func (x *Subscription) GetListChange() *ListChange {
 		return x.ListChange
 	}
 	return nil
+}
+
+func (x *Subscription) GetIfEpoch() uint64 {
+	if x != nil && x.IfEpoch != nil {
+		return *x.IfEpoch
+	}
+	return 0
+}
+
+func (x *Subscription) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+func (x *Subscription) GetSqlKeysOnly() bool {
+	if x != nil {
+		return x.SqlKeysOnly
+	}
+	return false
 }
 
 func (x *Subscription) GetEffects() *Effects {
@@ -3395,7 +3421,7 @@ type UpdateSubscriptionRequest struct {
 	// Like if_epoch, for the revision of the settings, which every update that changes one moves.
 	IfRevision *uint64                    `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	Priority   *SubscriptionSpec_Priority `protobuf:"varint,9,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority,oneof" json:"priority,omitempty"`
-	// As in a create. The reply has no effects, since only a write tells whether a destination is another.
+	// As in a create.
 	Preview       bool `protobuf:"varint,40,opt,name=preview,proto3" json:"preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3725,9 +3751,15 @@ func (x *ChangeSubscriptionRequest) GetSqlKeysOnly() bool {
 type Effects struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Existing rows are sent of what is loaded. What is reloaded is cleared first.
-	Loaded        *Effects_Scope `protobuf:"bytes,1,opt,name=loaded,proto3" json:"loaded,omitempty"`
-	Reloaded      *Effects_Scope `protobuf:"bytes,2,opt,name=reloaded,proto3" json:"reloaded,omitempty"`
-	Deleted       *Effects_Scope `protobuf:"bytes,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Loaded   *Effects_Scope `protobuf:"bytes,1,opt,name=loaded,proto3" json:"loaded,omitempty"`
+	Reloaded *Effects_Scope `protobuf:"bytes,2,opt,name=reloaded,proto3" json:"reloaded,omitempty"`
+	Deleted  *Effects_Scope `protobuf:"bytes,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The sink goes to another destination, which begins at the acknowledged position.
+	Moves bool `protobuf:"varint,4,opt,name=moves,proto3" json:"moves,omitempty"`
+	// Names the topic, receiver or folder at which the subscription would be the only writer of its keys, or of any if it is a folder.
+	Destination string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Its topics of events are emptied to serve copies, also of the tables that it no longer follows.
+	Empties       bool `protobuf:"varint,6,opt,name=empties,proto3" json:"empties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3781,6 +3813,27 @@ func (x *Effects) GetDeleted() *Effects_Scope {
 		return x.Deleted
 	}
 	return nil
+}
+
+func (x *Effects) GetMoves() bool {
+	if x != nil {
+		return x.Moves
+	}
+	return false
+}
+
+func (x *Effects) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Effects) GetEmpties() bool {
+	if x != nil {
+		return x.Empties
+	}
+	return false
 }
 
 type Rules struct {
@@ -8616,7 +8669,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fImpliedRules\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x18\n" +
 	"\acolumns\x18\x02 \x03(\tR\acolumns\x12\x14\n" +
-	"\x05where\x18\x03 \x03(\tR\x05where\"\xb2\v\n" +
+	"\x05where\x18\x03 \x03(\tR\x05where\"\xbc\f\n" +
 	"\fSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -8658,7 +8711,11 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\vtable_names\x183 \x03(\tR\n" +
 	"tableNames\x129\n" +
 	"\vlist_change\x18\x96\x01 \x01(\v2\x17.fairfeed.v1.ListChangeR\n" +
-	"listChange\x12/\n" +
+	"listChange\x12\x1f\n" +
+	"\bif_epoch\x18\xa0\x01 \x01(\x04H\x01R\aifEpoch\x88\x01\x01\x12%\n" +
+	"\vif_revision\x18\xa1\x01 \x01(\x04H\x02R\n" +
+	"ifRevision\x88\x01\x01\x12#\n" +
+	"\rsql_keys_only\x18\xa2\x01 \x01(\bR\vsqlKeysOnly\x12/\n" +
 	"\aeffects\x18\x97\x01 \x01(\v2\x14.fairfeed.v1.EffectsR\aeffects\x12?\n" +
 	"\rimplied_rules\x18\x98\x01 \x01(\v2\x19.fairfeed.v1.ImpliedRulesR\fimpliedRules\"h\n" +
 	"\x05State\x12\x15\n" +
@@ -8671,7 +8728,9 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"\x06FAILED\x10\x05\x12\b\n" +
 	"\x04HELD\x10\x06B\x0e\n" +
-	"\f_table_count\"h\n" +
+	"\f_table_countB\v\n" +
+	"\t_if_epochB\x0e\n" +
+	"\f_if_revision\"h\n" +
 	"\x04Lack\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
@@ -8863,11 +8922,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bsnapshot\x18\x1e \x01(\bR\bsnapshot\x12\x1e\n" +
 	"\bif_epoch\x18\a \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12\"\n" +
 	"\rsql_keys_only\x18( \x01(\bR\vsqlKeysOnlyB\v\n" +
-	"\t_if_epoch\"\x91\x02\n" +
+	"\t_if_epoch\"\xe3\x02\n" +
 	"\aEffects\x122\n" +
 	"\x06loaded\x18\x01 \x01(\v2\x1a.fairfeed.v1.Effects.ScopeR\x06loaded\x126\n" +
 	"\breloaded\x18\x02 \x01(\v2\x1a.fairfeed.v1.Effects.ScopeR\breloaded\x124\n" +
-	"\adeleted\x18\x03 \x01(\v2\x1a.fairfeed.v1.Effects.ScopeR\adeleted\x1ad\n" +
+	"\adeleted\x18\x03 \x01(\v2\x1a.fairfeed.v1.Effects.ScopeR\adeleted\x12\x14\n" +
+	"\x05moves\x18\x04 \x01(\bR\x05moves\x12 \n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\x12\x18\n" +
+	"\aempties\x18\x06 \x01(\bR\aempties\x1ad\n" +
 	"\x05Scope\x12-\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x14\n" +

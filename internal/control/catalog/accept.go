@@ -55,12 +55,14 @@ func (c *Catalog) execute(ctx context.Context, a *acceptance) (*Subscription, er
 	if err := c.plan(ctx, a); err != nil || a.draft == nil {
 		return nil, err
 	}
-	if IsDryRun(ctx) {
+	if named := conditionOf(ctx); named.dry != nil {
 		safepoint, err := c.pd.Safepoint(ctx)
 		if ts := a.draft.OldestTS(); err == nil && ts < safepoint {
 			err = status.Error(codes.OutOfRange, fail.HistoryGone(ts, safepoint))
 		}
-		return subscription.New(a.draft.Name, a.draft.Head, a.draft.Shape, 0), err
+		err = cmp.Or(err, c.Owner.Stamp(ctx, a.draft, a.permit))
+		named.dry.Progress = a.draft.Positions
+		return named.pretend(subscription.New(a.draft.Name, a.draft.Head, a.draft.Shape, 0)), err
 	}
 	if err := c.stage(ctx, a); err != nil {
 		return nil, err

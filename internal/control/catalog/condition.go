@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
 )
 
@@ -14,18 +16,35 @@ type conditionKey struct{}
 // condition is the state that a request has named. Either may be nil.
 type condition struct {
 	epoch, revision *uint64
-	isDryRun        bool
+	// dry is set in a dry run, and has what that would have stored so far, if anything.
+	dry *Standing
 }
 
 // DryRun has a create, a change or an update return the state that it would store under the result, and store nothing.
 func DryRun(ctx context.Context) context.Context {
-	dry := *conditionOf(ctx)
-	dry.isDryRun = true
-	return context.WithValue(ctx, conditionKey{}, &dry)
+	named := *conditionOf(ctx)
+	named.dry = new(Standing)
+	return context.WithValue(ctx, conditionKey{}, &named)
 }
 
 // IsDryRun reports whether ctx comes from DryRun.
-func IsDryRun(ctx context.Context) bool { return conditionOf(ctx).isDryRun }
+func IsDryRun(ctx context.Context) bool { return conditionOf(ctx).dry != nil }
+
+// DryOwedRows returns the keys whose rows a subscription would be owed after the create or the move that ctx has run dry.
+func DryOwedRows(ctx context.Context) keys.Set {
+	dry := *conditionOf(ctx).dry
+	if dry.Progress == nil {
+		dry.Progress = subscription.StartOf(dry.Subscription)
+	}
+	return dry.AllOwedRows()
+}
+
+// pretend stands in for a dry run's write.
+func (c *condition) pretend(sub *Subscription) *Subscription {
+	c.dry.Subscription = sub
+	c.noteOwnWrite(sub)
+	return sub
+}
 
 // If fails unless name has that epoch and that revision of its settings, or they are nil. Under the context that it returns, a write fails too
 // if the revision has moved by then, and a seek, change or delete if the epoch has. So a request that was held up undoes nothing
@@ -34,7 +53,7 @@ func (c *Catalog) If(ctx context.Context, name string, epoch, revision *uint64) 
 	if epoch == nil && revision == nil {
 		return ctx, nil
 	}
-	ctx = context.WithValue(ctx, conditionKey{}, &condition{epoch, revision, IsDryRun(ctx)})
+	ctx = context.WithValue(ctx, conditionKey{}, &condition{epoch, revision, conditionOf(ctx).dry})
 	_, err := c.ReadIf(ctx, name, conditionOf(ctx).check)
 	return ctx, err
 }

@@ -113,7 +113,7 @@ type Move = command.Move
 
 func (c *Catalog) seek(ctx context.Context, s command.Seek) (*Subscription, error) {
 	s.List = s.Checked.NewList
-	if s.Checked.Head.Held != "" && s.Checked.Failure != "" && s.Snapshot { // Nothing but a later export could save its copy.
+	if s.Checked.Head.Held != "" && s.Checked.Failure != "" && s.Snapshot && !IsDryRun(ctx) { // Nothing but a later export could save its copy.
 		if err := c.mendAll(ctx, []*Subscription{s.Checked}, mending{count: uncounted, asked: true}); err != nil {
 			return nil, err
 		}
@@ -221,6 +221,9 @@ func (c *Catalog) Modify(ctx context.Context, name string, edit func(*Subscripti
 		if err != nil {
 			return nil, err
 		}
+		if dry := conditionOf(ctx).dry; dry != nil {
+			sub = cmp.Or(dry.Subscription, sub)
+		}
 		head := proto.CloneOf(sub.Head)
 		if err := edit(sub, head); err != nil {
 			return nil, err
@@ -238,7 +241,7 @@ func (c *Catalog) swapHead(ctx context.Context, sub *Subscription, head *catalog
 		return nil, err
 	}
 	if IsDryRun(ctx) {
-		return subscription.New(sub.Name, head, sub.Shape, 0), nil
+		return conditionOf(ctx).pretend(subscription.New(sub.Name, head, sub.Shape, 0)), nil
 	}
 	if err := c.budget.admitHead(ctx); err != nil {
 		return nil, err

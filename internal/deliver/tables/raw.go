@@ -108,6 +108,14 @@ func (s *Service) CheckKeys(ctx context.Context, set keys.Set, ts uint64, sqlKey
 		"add --sql-keys-only if you want only the rows and index entries that SQL sees there, or leave out the keys that begin with hex:7480", unused[0].Start)
 }
 
+// OmitsKeys reports whether a set has ids that no table has, as far as this puller has read the definitions.
+func (s *Service) OmitsKeys(ctx context.Context, set keys.Set) (omits bool) {
+	if ids := set.Clip(schema.IDKeys(1, schema.MaxGivenID)); len(ids) > 0 && s.hasTiDB() {
+		_ = s.when(ctx, s.config.Now(), 1, func(k *known) { omits = len(ids.Subtract(k.history.UsedKeys(ids, k.history.To))) > 0 })
+	}
+	return omits
+}
+
 // WithoutTables implements leg.Selector.
 func (s *Service) WithoutTables(set keys.Set) context.Context {
 	if !set.Overlaps(schema.TableKeys) {

@@ -45,6 +45,8 @@ func (s *Service) DescribeSubscription(ctx context.Context, req *fairfeedv1.Desc
 	}
 	if req.WithTables && len(sub.Tables) > 0 {
 		s.addTableNames(out, sub)
+	} else if req.WithTables && s.cfg.Tables != nil {
+		out.SqlKeysOnly = s.cfg.Tables.OmitsKeys(reading, sub.Ranges)
 	}
 	if cached {
 		out.EtcdError = cmp.Or(out.EtcdError, "etcd did not answer in time") + "; this answer is from the puller's cache, and may be old"

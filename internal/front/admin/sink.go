@@ -58,7 +58,15 @@ func (s *Service) checkSink(ctx context.Context, spec *fairfeedv1.SubscriptionSp
 	if err := s.checkRoutes(ctx, spec.Sink, former, spec.Tables); err != nil {
 		return nil, err
 	}
-	return s.cfg.Sinks.Check(ctx, spec, id)
+	found, err := s.cfg.Sinks.Check(ctx, spec, id)
+	if folder := folderOf(spec.Sink, found); folder != nil { // It names its owner only once that has run.
+		for _, other := range s.cfg.Catalog.All() {
+			if other.ID != id && other.IsSink() && other.SinkIdentity().GetPlace() == folder.Place {
+				return nil, status.Errorf(codes.FailedPrecondition, "the folder belongs to another subscription, named %q; choose another", other.Name)
+			}
+		}
+	}
+	return found, err
 }
 
 // folderOf returns the folder on which all runners have just agreed, or nil. It is stored with
@@ -114,7 +122,9 @@ func (s *Service) updateSink(ctx context.Context, req *fairfeedv1.UpdateSubscrip
 		if _, err := s.cfg.Catalog.SinkState.PassKey(ctx, req.GetName(), req.PassKey); err != nil {
 			return err
 		}
-		s.cfg.Logger.Warn("told a sink to pass a key", "subscription", req.Name, "key", fmt.Sprintf("%.200q", req.PassKey))
+		if !req.Preview {
+			s.cfg.Logger.Warn("told a sink to pass a key", "subscription", req.Name, "key", fmt.Sprintf("%.200q", req.PassKey))
+		}
 	}
 	resuming := req.Paused != nil && !*req.Paused
 	if req.Sink == nil && !resuming {
@@ -228,7 +238,9 @@ func (s *Service) moveSink(ctx context.Context, sub *catalog.Subscription, req *
 	if err != nil {
 		return s.refuse(err)
 	}
-	s.cfg.Logger.Info("moved a sink to another destination", "subscription", sub.Name, "generation", sub.Generation, "snapshot", snapshot)
+	if !req.Preview {
+		s.cfg.Logger.Info("moved a sink to another destination", "subscription", sub.Name, "generation", sub.Generation, "snapshot", snapshot)
+	}
 	return nil
 }
 

@@ -54,20 +54,6 @@ func checkStaysArchive(sub *catalog.Subscription, uri string) error {
 		"move the sink to an empty destination, or delete the subscription", strings.Join(lost, ", "))
 }
 
-// reroutedAt names the tables that a sink which goes by names would get again at uri.
-func (s *Service) reroutedAt(ctx context.Context, sub *catalog.Subscription, uri string) (*fairfeedv1.Effects_Scope, error) {
-	former, next := routesOf(sub.Options().Sink), routesOf(uri)
-	if len(former)+len(next) == 0 || !sub.SinkKind().ByAddress {
-		return nil, nil
-	}
-	tables, err := s.presentTables(ctx, sub.Tables)
-	return namesOf(slices.DeleteFunc(tables, func(table *fairfeedv1.Table) bool {
-		database, name := former.Of(table.Database, table.Name)
-		nextDatabase, nextName := next.Of(table.Database, table.Name)
-		return database == nextDatabase && name == nextName
-	})), err
-}
-
 func (s *Service) presentTables(ctx context.Context, rules []string) ([]*fairfeedv1.Table, error) {
 	now, err := s.cfg.Catalog.Now(ctx)
 	if err != nil {

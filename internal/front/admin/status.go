@@ -182,8 +182,8 @@ func (s *Service) status(standing catalog.Standing, in *inspection, slowest uint
 		o.flushInterval = s.cfg.Sinks.FlushInterval(uri)
 	}
 	out := &fairfeedv1.Subscription{
-		TableCount: s.tableCount(sub),
-		Spec:       sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation, Edition: sub.Edition,
+		TableCount: s.tableCount(sub), IfEpoch: new(sub.NamedEpoch()), IfRevision: new(sub.SettingsRevision()),
+		Spec: sub.Options(), CreateTime: timestamppb.New(sub.CreateTime), StartTs: sub.StartTS, Generation: sub.Generation, Edition: sub.Edition,
 		ResolvedTs: o.resolved, WatermarkTs: o.watermark(), CheckpointTs: o.progress.Slowest().TS,
 		Shards: o.shards, SlowestShards: o.slowest[:min(len(o.slowest), int(slowest))], SilentPullers: o.silent, EtcdError: o.etcdError,
 	}

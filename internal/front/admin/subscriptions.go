@@ -54,7 +54,7 @@ func (s *Service) CreateSubscription(ctx context.Context, req *fairfeedv1.Create
 		return nil, s.refuse(err)
 	}
 	spec.SinkPlace, spec.Folder = found.GetPlace(), folderOf(spec.Options.Sink, found)
-	if err := s.checkClear(ctx, spec.Options.Sink, spec.Snapshot() && !req.Preview); err != nil { // Its topic may not exist yet.
+	if err := s.checkClear(ctx, spec.Options.Sink, spec.Snapshot()); err != nil {
 		return nil, s.refuse(err)
 	}
 	var census admission.Census
@@ -156,7 +156,10 @@ func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.Update
 		return nil, err
 	}
 	if req.GetPreview() {
-		return s.previewUpdate(catalog.DryRun(ctx), req)
+		ctx = catalog.DryRun(ctx)
+	}
+	if req.GetCopy() != subscription.CopyUnsaid && req.GetSink() != "" {
+		return nil, subscription.ErrSinksCopy
 	}
 	if err := s.updateSink(ctx, req); err != nil {
 		return nil, err
@@ -164,6 +167,9 @@ func (s *Service) UpdateSubscription(ctx context.Context, req *fairfeedv1.Update
 	sub, err := s.cfg.Catalog.Update(ctx, req)
 	if err != nil {
 		return nil, err
+	}
+	if req.Preview {
+		return s.previewChange(ctx, sub, nil)
 	}
 	s.cfg.Logger.Info("updated a subscription", "subscription", sub.Name, "paused", sub.Paused,
 		"priority", sub.Priority, "scan_rows_per_second", sub.ScanRowsPerSecond)

@@ -36,6 +36,7 @@ type Tables interface {
 	ImportTrouble() error
 	CheckRoom(rules []string, ts uint64) error
 	CheckKeys(ctx context.Context, set keys.Set, ts uint64, sqlKeysOnly bool) error
+	OmitsKeys(ctx context.Context, set keys.Set) bool
 }
 
 // resolveTables puts keys in place of the tables that a change names.

@@ -167,7 +167,9 @@ type Environment struct {
 	TempDir string
 	// StoreID is the cluster id of the store that the process serves.
 	StoreID uint64
-	// Passive has a Check only connect, and report a place if it can. Nobody asked for that check, so it must create nothing.
+	// Dry has a Check create nothing. It finds and refuses what it otherwise would, as far as the destination exists.
+	Dry bool
+	// Passive, which goes with Dry, has it only connect, and report a place if it can. Nobody asked for that check.
 	Passive bool
 }
 

@@ -43,7 +43,23 @@ func (d *DeadLetters) Check(ctx context.Context, env destination.Environment) er
 		return err
 	}
 	defer p.Close()
+	if err := checkMade(p); err != nil && env.Dry { // A probe would create it.
+		return nil
+	}
 	return probe(ctx, p)
+}
+
+// checkMade fails for a folder that no Check has made. Letters there would lie on one machine's disk, below a missing mount.
+func checkMade(p place) error {
+	folder, isFolder := p.(*directory)
+	if !isFolder {
+		return nil
+	}
+	defer folder.watch(folder.base)()
+	if _, err := folder.root.Stat(folder.base); err != nil {
+		return fmt.Errorf("%w; look for a missing mount of --sink-dir, or make that folder again", err)
+	}
+	return nil
 }
 
 // Store returns the name of the row's file, once that is durable. A change that is refused again is stored once.
@@ -53,6 +69,9 @@ func (d *DeadLetters) Store(ctx context.Context, env destination.Environment, su
 		return "", err
 	}
 	defer p.Close()
+	if err := checkMade(p); err != nil {
+		return "", err
+	}
 	letter, err := json.Marshal(deadLetter{
 		Subscription: subscription, Time: time.Now().UTC(), Reason: reason,
 		Op: encoding.OpName(c.Op), CommitTS: c.CommitTS, Key: c.Key, Value: c.Value, Previous: c.PreviousValue,

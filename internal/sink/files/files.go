@@ -100,28 +100,26 @@ func (f *files) Check(ctx context.Context, env destination.Environment, source d
 		return found, err
 	}
 	defer place.Close()
-	if env.Passive {
+	if env.Dry {
 		found.Identity, err = f.identify(ctx, place, false)
-		if err == nil && !strings.HasSuffix(found.Place, " "+noName) { // A probe would create the folder.
-			err = probe(ctx, place)
-		}
+	}
+	if err == nil && !env.Passive {
+		var last marker
+		err = together(func() error {
+			_, err := checkOwner(ctx, place, source)
+			return err
+		}, func() (err error) {
+			last, _, err = chain{place: place}.last(ctx, source)
+			return err
+		})
+		found.Delivered, found.Epoch = last.Sequence > 0, last.Epoch
+	}
+	if err != nil || strings.HasSuffix(found.Place, " "+noName) { // A probe would create the folder.
 		return found, err
 	}
-	var last marker
-	if err := together(func() error {
-		_, err := checkOwner(ctx, place, source)
-		return err
-	}, func() (err error) {
-		last, _, err = chain{place: place}.last(ctx, source)
-		return err
-	}); err != nil {
-		return found, err
+	if err = probe(ctx, place); err == nil && !env.Dry {
+		found.Identity, err = f.identify(ctx, place, true)
 	}
-	if err := probe(ctx, place); err != nil {
-		return found, err
-	}
-	found.Delivered, found.Epoch = last.Sequence > 0, last.Epoch
-	found.Identity, err = f.identify(ctx, place, true)
 	return found, err
 }
 

@@ -113,7 +113,7 @@ func (l *lake) close() {
 
 // Check adds no state, since that would fence whoever is delivering there.
 func (c *config) Check(ctx context.Context, env destination.Environment, source destination.Source) (destination.Finding, error) {
-	l, err := c.connect(ctx, env, destination.Part{}, !env.Passive)
+	l, err := c.connect(ctx, env, destination.Part{}, !env.Dry)
 	if err != nil {
 		return destination.Finding{}, err
 	}

@@ -155,7 +155,9 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 	}
 	part := destination.Part{Source: source, Pace: new(destination.Pace)}
 	w, err := k.open(ctx, env, part, fmt.Sprintf("%s%s-check-%s", k.prefix, source.Name, rand.Text()))
-	if err != nil {
+	if missing, isMissing := errors.AsType[uncreated](err); isMissing {
+		return destination.Finding{Identity: destination.Identity{Place: missing.Error()}}, nil
+	} else if err != nil {
 		return destination.Finding{}, err
 	}
 	defer w.Close()
@@ -169,11 +171,20 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 		} else {
 			err = w.judgeFirstRecords(&w.description)
 		}
-		if err != nil {
+		if _, isMissing := errors.AsType[uncreated](err); isMissing {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		return w.probe(w.topic, 0)
 	})
+}
+
+// uncreated ends a dry check at a topic that a real one would create.
+type uncreated struct{ topic, cluster string }
+
+func (u uncreated) Error() string {
+	return fmt.Sprintf("the new topic %s of cluster %s", u.topic, u.cluster)
 }
 
 func (k *kafka) ping(ctx context.Context, env destination.Environment) error {
@@ -187,6 +198,9 @@ func (k *kafka) ping(ctx context.Context, env destination.Environment) error {
 
 // probe produces a record whose transaction the caller must abort.
 func (w *writer) probe(topic string, partition int32) error {
+	if w.env.Dry {
+		return nil
+	}
 	w.records.setTime(time.Now())
 	record, _ := w.records.ofNotice("check", w.notice, partition)
 	record.Topic, record.Value = topic, nil // A reader who does see aborted records skips a tombstone.

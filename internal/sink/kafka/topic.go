@@ -101,6 +101,9 @@ func (w *writer) findTopics(client *kgo.Client, create bool, topics ...*descript
 	for some := range slices.Chunk(topics, topicsPerRequest) {
 		err := describe(w.ctx, client, some...)
 		if errors.Is(err, kerr.UnknownTopicOrPartition) && create {
+			if w.env.Dry {
+				return uncreated{some[0].name, some[0].cluster}
+			}
 			if err := w.createAll(admin, namesOf(slices.DeleteFunc(slices.Clone(some), (*description).exists))); err != nil {
 				return err
 			}

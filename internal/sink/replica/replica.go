@@ -64,7 +64,11 @@ func (r *replica) Check(ctx context.Context, env destination.Environment, source
 	if env.Passive {
 		return destination.Finding{}, nil
 	}
-	if _, err := setUp(conn); err != nil {
+	if env.Dry {
+		if present, err := listTables(conn); err != nil || !present[Name{ownDatabase, "parts"}] {
+			return destination.Finding{}, err
+		}
+	} else if _, err := setUp(conn); err != nil {
 		return destination.Finding{}, err
 	}
 	stored, err := readProgress(conn, source.ID)

@@ -387,7 +387,9 @@ type CheckSinkRequest struct {
 	Tables   bool `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
 	KeysOnly bool `protobuf:"varint,10,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// Only connect, and create nothing.
-	Passive       bool `protobuf:"varint,20,opt,name=passive,proto3" json:"passive,omitempty"`
+	Passive bool `protobuf:"varint,20,opt,name=passive,proto3" json:"passive,omitempty"`
+	// With passive: also find what is at the destination, and what would keep the subscription from it.
+	Dry           bool `protobuf:"varint,21,opt,name=dry,proto3" json:"dry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *CheckSinkRequest) GetKeysOnly() bool {
 func (x *CheckSinkRequest) GetPassive() bool {
 	if x != nil {
 		return x.Passive
+	}
+	return false
+}
+
+func (x *CheckSinkRequest) GetDry() bool {
+	if x != nil {
+		return x.Dry
 	}
 	return false
 }
@@ -588,7 +597,7 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x11CheckClearRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\".\n" +
 	"\x12CheckClearResponse\x12\x18\n" +
-	"\aproblem\x18\x01 \x01(\tR\aproblem\"\xc0\x01\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\"\xd2\x01\n" +
 	"\x10CheckSinkRequest\x12\x10\n" +
 	"\x03uri\x18\x01 \x01(\tR\x03uri\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\tR\fsubscription\x12'\n" +
@@ -596,7 +605,8 @@ const file_fairfeed_peer_v1_sinks_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x01(\bR\x06tables\x12\x1b\n" +
 	"\tkeys_only\x18\n" +
 	" \x01(\bR\bkeysOnly\x12\x18\n" +
-	"\apassive\x18\x14 \x01(\bR\apassive\"\xbe\x01\n" +
+	"\apassive\x18\x14 \x01(\bR\apassive\x12\x10\n" +
+	"\x03dry\x18\x15 \x01(\bR\x03dry\"\xbe\x01\n" +
 	"\x11CheckSinkResponse\x12\x18\n" +
 	"\aproblem\x18\x01 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
