@@ -8,4 +8,4 @@
 
 **Fix.** The comparison of the rules names the tables that they narrow, and only those lose their rows at once. Iceberg stores that for each table until its reload ends.
 
-**Test.** `tables.TestRedis/widened`, and `iceberg.TestOnlyANarrowedTableIsShownWhileItLoads`.
+**Test.** `tables.TestRedis/widened` and `/narrowed`, and `iceberg.TestOnlyANarrowedTableIsShownWhileItLoads`.

@@ -108,7 +108,10 @@ func (c redisCase) sendARowAheadOfItsRename() {
 		}
 		if err == nil {
 			check(c.t, w.put(ahead))
-			await(c.t, "there is a watermark", func() bool { return w.reach(epoch, 9) != nil || c.redis.watermark(part.Name) == 9 })
+			await(c.t, "there is a watermark", func() bool {
+				check(c.t, w.reach(epoch, 9))
+				return c.redis.watermark(part.Name) == 9
+			})
 			break
 		} else if !errors.Is(err, destination.ErrChanged) || tries > 1 {
 			c.t.Fatal(err)
@@ -131,7 +134,10 @@ func (c redisCase) replaceAKey() {
 		c.t.Errorf("before the reload Redis has %q", got)
 	}
 	check(c.t, w.put(sinktest.Row(2, 1, "x", 6)))
-	await(c.t, "there is a watermark", func() bool { return w.reach(1, 7) != nil || c.redis.watermark(sinktest.Source.Name) == 7 })
+	await(c.t, "there is a watermark", func() bool {
+		check(c.t, w.reach(1, 7))
+		return c.redis.watermark(sinktest.Source.Name) == 7
+	})
 	if got := c.redis.keys("k:*"); !slices.Equal(got, []string{"k:a:1:x"}) {
 		c.t.Errorf("after it Redis has %q", got)
 	}
@@ -248,8 +254,28 @@ func (c redisCase) routeInASnapshot() {
 		w = c.openBare("set=k:{table}:{key}", part)
 		w.Begin(uint64(1 + rescans))
 	}
-	await(c.t, "there is a watermark", func() bool { return w.reach(uint64(1+rescans), 10) != nil || c.redis.watermark(part.Name) == 10 })
+	await(c.t, "there is a watermark", func() bool {
+		check(c.t, w.reach(uint64(1+rescans), 10))
+		return c.redis.watermark(part.Name) == 10
+	})
 	if got := c.redis.keys("k:*"); len(got) > 0 {
 		c.t.Errorf("Redis keeps %q", got)
 	}
+}
+
+// The rows of a table that was swapped out wait for the reload, until new rules narrow their successor.
+func (c redisCase) narrowDuringASwap() {
+	part, before, after := sinktest.Part(1), sinktest.Table(1, "a"), sinktest.Table(2, "a")
+	var scope destination.Scope
+	part.Scope = func() destination.Scope { return scope }
+	w := c.openBare("set=k:{table}:{key}", part)
+	swap := destination.Schema{TS: 5, Changes: []*fairfeedv1.TableChange{{Before: before, After: after, Emptied: true, Snapshot: true}}}
+	check(c.t, errors.Join(w.Define(sinktest.Listing(before)), w.put(sinktest.Row(1, 1, "private", 2)), w.Define(swap), w.reach(1, 5, row.Range(2))))
+	scope.Narrowed = keys.Set{row.Range(2)}
+	w.Begin(2)
+	check(c.t, w.Define(sinktest.Listing(after)))
+	await(c.t, "the row has gone", func() bool {
+		check(c.t, w.reach(2, 5, row.Range(2)))
+		return len(c.redis.keys("k:*")) == 0
+	})
 }

@@ -84,7 +84,7 @@ func (w *Writer) version(ts uint64) destination.Version {
 }
 
 // vacate puts sweeps in the place of some ids' entries. A table of thousands of partitions takes one.
-func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(id int64, e tableEntry) bool) {
+func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(tableEntry) bool) {
 	type group struct {
 		place string
 		name  addressed.Name
@@ -93,7 +93,7 @@ func (w *Writer) vacate(ids []int64, beforeTS uint64, isLate func(id int64, e ta
 	groups := map[group][]int64{}
 	for _, id := range ids {
 		if entry := w.entries[id]; !w.tables.Spares(id) {
-			g := group{entry.Place, entry.Name, isLate(id, entry)}
+			g := group{entry.Place, entry.Name, isLate(entry)}
 			groups[g] = append(groups[g], id)
 		}
 		w.unsavedIDs[id] = true
@@ -117,7 +117,7 @@ func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) er
 			reloaded[w.tables.ByID[schema.PhysicalIDs(c.After)[0]]] = true
 		}
 	}
-	w.vacate(vacated, s.TS, func(_ int64, e tableEntry) bool { return reloaded[w.places[e.Place]] || reloaded[w.names[e.Name]] })
+	w.vacate(vacated, s.TS, func(e tableEntry) bool { return reloaded[w.places[e.Place]] || reloaded[w.names[e.Name]] })
 	if w.IsCache() { // It may have noted that there was no such row.
 		w.sweepAllOf(defined, everything)
 	}
@@ -155,8 +155,8 @@ func (w *Writer) matchList(listed, vacated []int64) error {
 	w.lacking, w.progress.Generation, w.progress.Epoch = false, w.part.Generation, w.epoch
 	w.progress.AheadTS = max(w.progress.AheadTS, w.progress.ResumeTS)
 	w.raiseSweeps()
-	w.vacate(vacated, 0, func(id int64, e tableEntry) bool {
-		return !scope.Narrowed.Overlaps(row.Range(id)) && (w.places[e.Place] != nil || w.names[e.Name] != nil || w.tables.IsAhead(e.Entry))
+	w.vacate(vacated, 0, func(e tableEntry) bool {
+		return w.places[e.Place] != nil || w.names[e.Name] != nil || w.tables.IsAhead(e.Entry)
 	})
 	for place := range w.spoiled {
 		if w.mended = append(w.mended, place); !w.part.Skips.Any() {
@@ -164,6 +164,7 @@ func (w *Writer) matchList(listed, vacated []int64) error {
 		}
 	}
 	clear(w.spoiled)
+	w.hastenSweeps(scope.Narrowed)
 	return nil
 }
 

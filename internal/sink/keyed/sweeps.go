@@ -33,6 +33,8 @@ func (s *sweep) below() destination.Version {
 	return destination.Version{Epoch: s.Epoch, CommitTS: s.TS}
 }
 
+func (s *sweep) isOfAll() bool { return slices.Equal(s.keys(), everything) }
+
 func (s *sweep) covers(other *sweep) bool {
 	return !s.below().Below(other.below()) && (other.Late || !s.Late) && len(other.keys().Subtract(s.keys())) == 0
 }
@@ -59,6 +61,17 @@ func (w *Writer) raiseSweeps() {
 		for _, s := range slices.Clone(list) {
 			if s.Epoch < w.epoch && !w.places[place].meets(s.keys()) {
 				w.addSweep(place, s.keys(), &sweep{Late: s.Late, Awaits: s.Awaits})
+			}
+		}
+	}
+}
+
+// hastenSweeps lets no old row of a narrowed table wait for a reload, under whichever id or key it was written.
+func (w *Writer) hastenSweeps(narrowed keys.Set) {
+	for place, list := range w.sweeps {
+		for _, s := range list {
+			if s.Late && (w.places[place].meets(narrowed) || w.names[s.Awaits].meets(narrowed) || !s.isOfAll() && slices.ContainsFunc(s.keys(), narrowed.Overlaps)) {
+				s.Late, w.unsavedPlaces[place] = false, true
 			}
 		}
 	}
