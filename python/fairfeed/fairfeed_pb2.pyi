@@ -1023,20 +1023,22 @@ class SinkIdentity(_message.Message):
     def __init__(self, place: _Optional[str] = ..., shape: _Optional[str] = ..., partitions: _Optional[int] = ..., mark: _Optional[str] = ..., key_schema_name: _Optional[str] = ..., spaced_keys: bool = ...) -> None: ...
 
 class SinkReceipt(_message.Message):
-    __slots__ = ["epoch", "generation", "sequence", "serial", "session", "ts"]
+    __slots__ = ["ends", "epoch", "generation", "sequence", "serial", "session", "ts"]
+    ENDS_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     SERIAL_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
     TS_FIELD_NUMBER: _ClassVar[int]
+    ends: bytes
     epoch: int
     generation: int
     sequence: int
     serial: int
     session: int
     ts: int
-    def __init__(self, epoch: _Optional[int] = ..., session: _Optional[int] = ..., serial: _Optional[int] = ..., ts: _Optional[int] = ..., generation: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
+    def __init__(self, epoch: _Optional[int] = ..., session: _Optional[int] = ..., serial: _Optional[int] = ..., ts: _Optional[int] = ..., generation: _Optional[int] = ..., sequence: _Optional[int] = ..., ends: _Optional[bytes] = ...) -> None: ...
 
 class SinkReceipts(_message.Message):
     __slots__ = ["epoch", "moved_at", "parts"]

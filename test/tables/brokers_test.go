@@ -121,3 +121,34 @@ func TestASinkGetsThroughTheBrokersQuotas(t *testing.T) {
 	s.run("TRUNCATE a;" + numbered("a", 890, 910, "'later'"))
 	k.mustEqual(s, "slow")
 }
+
+func TestARestoredBrokerStopsTheSinkUntilItIsFilledAgain(t *testing.T) {
+	t.Parallel()
+	k := startTopicsOn(t, startFakeBrokers(t))
+	s := k.createDatabase(t, "shop")
+	s.run("CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1)")
+	k.create(s, "feed", "all?partition-num=1")
+	k.mustEqual(s, "feed")
+	k.expect(t, "fairfeed subscription pause feed && fairfeed subscription change feed --force --add-table 'other.*' --snapshot")
+	var restored atomic.Bool
+	restored.Store(true)
+	k.fake.ControlKey(kmsg.ListOffsets.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		k.fake.KeepControl()
+		topic, response := request.(*kmsg.ListOffsetsRequest).Topics[0].Topic, request.ResponseKind().(*kmsg.ListOffsetsResponse)
+		response.Topics = []kmsg.ListOffsetsResponseTopic{{Topic: topic, Partitions: make([]kmsg.ListOffsetsResponseTopicPartition, 1)}}
+		return response, nil, restored.Load() && topic == "feed.all"
+	})
+	k.expect(t, "fairfeed subscription resume feed")
+	await(t, "the sink has stopped", func() bool {
+		sub := must(k.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "feed"}))
+		return sub.Parts[0].Sink.GetState() == fairfeedv1.SinkStatus_STOPPED && strings.Contains(sub.Parts[0].Sink.LastError, "has lost records")
+	})
+	k.expect(t, "fairfeed subscription pause feed && fairfeed subscription seek feed --force --to now --snapshot")
+	if exported := k.expect(t, "fairfeed subscription export feed"); strings.Contains(exported, "ends") {
+		t.Errorf("a snapshot leaves the ends: %s", exported)
+	}
+	restored.Store(false)
+	k.expect(t, "fairfeed subscription resume feed")
+	s.run("INSERT t VALUES (2)")
+	k.mustEqual(s, "feed")
+}

@@ -4755,7 +4755,9 @@ type SinkReceipt struct {
 	// Set if a release that wrote no receipts acknowledged it. Then epoch and ts are the position's edition and timestamp.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The highest number that a file sink has given a marker.
-	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The offsets that a Kafka sink has reached in the partitions that it wrote last.
+	Ends          []byte `protobuf:"bytes,7,opt,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4830,6 +4832,13 @@ func (x *SinkReceipt) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *SinkReceipt) GetEnds() []byte {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
 }
 
 // What tells a sink's destination from another.
@@ -9035,7 +9044,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSinkReceipts\x12.\n" +
 	"\x05parts\x18\x01 \x03(\v2\x18.fairfeed.v1.SinkReceiptR\x05parts\x12\x19\n" +
 	"\bmoved_at\x18\x02 \x01(\x04R\amovedAt\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa1\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb5\x01\n" +
 	"\vSinkReceipt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -9044,7 +9053,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xb7\x01\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04ends\x18\a \x01(\fR\x04ends\"\xb7\x01\n" +
 	"\fSinkIdentity\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x14\n" +
 	"\x05shape\x18\x02 \x01(\tR\x05shape\x12\x1e\n" +

@@ -43,7 +43,7 @@ func (s *Service) previewChange(ctx context.Context, next *catalog.Subscription,
 	case next.Options().Sink != sub.Options().Sink && next.SinkKind().ByAddress && len(sub.Tables) > 0:
 		effects.Empties = sub.SinkKind().EventsOnly && !sinkkind.SkipsOf(next.Options().Sink).Any()
 		if ts, err = s.cfg.Catalog.Now(ctx); err == nil {
-			had, err = s.readdressed(ctx, sub, next, effects.Empties, ts)
+			had, err = s.readdressed(ctx, sub, next, sub.SinkKind().EventsOnly, ts)
 			scanned = had
 		}
 	}

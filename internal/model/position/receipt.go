@@ -15,6 +15,8 @@ type Receipt struct {
 	TS uint64
 	// Sequence is the highest number that a file sink has given a marker. Only acknowledgements have it, and it is no measure of rows.
 	Sequence uint64
+	// Ends is how far a Kafka sink has written its topics. Only acknowledgements have it.
+	Ends string
 }
 
 // Base names the last checkpoint that brought what no replay of changes would bring again: an epoch, a clear or rows
@@ -36,12 +38,13 @@ func (r Receipt) Proto() *fairfeedv1.SinkReceipt {
 	if r == (Receipt{}) {
 		return nil
 	}
-	return &fairfeedv1.SinkReceipt{Epoch: r.Base.Epoch, Session: r.Base.Session, Serial: r.Base.Serial, Ts: r.TS, Sequence: r.Sequence}
+	return &fairfeedv1.SinkReceipt{Epoch: r.Base.Epoch, Session: r.Base.Session, Serial: r.Base.Serial, Ts: r.TS, Sequence: r.Sequence, Ends: []byte(r.Ends)}
 }
 
 // ReceiptFromProto undoes Proto.
 func ReceiptFromProto(wire *fairfeedv1.SinkReceipt) Receipt {
-	return Receipt{Base: Base{Epoch: wire.GetEpoch(), Session: wire.GetSession(), Serial: wire.GetSerial()}, TS: wire.GetTs(), Sequence: wire.GetSequence()}
+	base := Base{Epoch: wire.GetEpoch(), Session: wire.GetSession(), Serial: wire.GetSerial()}
+	return Receipt{Base: base, TS: wire.GetTs(), Sequence: wire.GetSequence(), Ends: string(wire.GetEnds())}
 }
 
 // Stamp returns token with r on it.

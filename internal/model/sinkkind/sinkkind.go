@@ -11,6 +11,8 @@ import (
 type Kind struct {
 	// KeepsPositions says that the destination stores positions with its rows, and so can show what it holds.
 	KeepsPositions bool
+	// HasOffsets says that it is a log, whose ends show whether it has lost records.
+	HasOffsets bool
 	// Mirrors says that it has the present rows of the tables that it follows, and nothing of how they came to be.
 	Mirrors bool
 	// ByAddress says that its readers know no ids and no renames, and find a table's rows by its name and its key.
@@ -34,7 +36,7 @@ var (
 	webhook  = Kind{GetsLists: true, Nameless: true}
 
 	byScheme = map[string]Kind{
-		"kafka": {ByAddress: true},
+		"kafka": {ByAddress: true, HasOffsets: true},
 		"http":  webhook, "https": webhook, "webhook-http": webhook, "webhook-https": webhook,
 		"file": folder, "s3": folder,
 		"postgres": database, "postgresql": database, "mysql": database,

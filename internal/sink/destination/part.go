@@ -36,6 +36,8 @@ type Part struct {
 	Session uint64
 	// AckedTS is how far the former owners are known to have come.
 	AckedTS uint64
+	// AckedEnds joins what each part of a Log has last acknowledged of its Ends. This part's come last.
+	AckedEnds []byte
 	// Scope is as the driver found it before its latest call of the writer, other than Write. Any goroutine may ask.
 	Scope func() Scope
 	Catalog

@@ -105,8 +105,8 @@ func TestATopicWithNoIDIsReadByNameFromBrokersThatOfferFetchesByID(t *testing.T)
 	must(t, deliver(f.begin("", 8), "a=1"))
 	w := f.begin("", 9)
 	must(t, w.Clear(prefix("a"), 0))
-	// The put, the delete and the notice each have a commit's record.
-	if ends, err := kadm.NewClient(f.client()).ListEndOffsets(t.Context(), f.orders); err != nil || ends[f.orders][0].Offset != 6 {
+	// The put, the delete and the notice each have a commit's record, and the proof of each of three readings an abort's.
+	if ends, err := kadm.NewClient(f.client()).ListEndOffsets(t.Context(), f.orders); err != nil || ends[f.orders][0].Offset != 12 {
 		t.Errorf("the topic ends at %d: %v", ends[f.orders][0].Offset, err)
 	}
 }

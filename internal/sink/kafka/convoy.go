@@ -52,7 +52,7 @@ func (r *reader) fetchAbreast(partition int32, offset int64) (none kmsg.FetchRes
 		return none, err
 	}
 	if !r.inConvoy {
-		return fetch(ctx, leader, request)
+		return r.fetch(leader, request)
 	}
 	for convoy.Store(r, point); r.isFollowed(point) && wait.Sleep(ctx, convoyPoll); {
 		r.renewDeadline()
@@ -68,13 +68,13 @@ func (r *reader) fetchAbreast(partition int32, offset int64) (none kmsg.FetchRes
 		r.renewDeadline()
 		var answer kmsg.FetchResponseTopicPartition
 		err := contain.Run(func() (err error) {
-			answer, err = fetch(ctx, leader, request)
+			answer, err = r.fetch(leader, request)
 			return err
 		})
 		return answer, err
 	}):
 		if r.renewDeadline(); result.Err != nil && !asked {
-			return fetch(ctx, leader, request) // The other part may only have been stopped.
+			return r.fetch(leader, request) // The other part may only have been stopped.
 		}
 		return result.Val.(kmsg.FetchResponseTopicPartition), result.Err
 	case <-ctx.Done():

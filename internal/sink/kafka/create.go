@@ -90,5 +90,16 @@ func (w *writer) compactionLag(admin *kadm.Client, topic string) string {
 			return value
 		}
 	}
-	return fmt.Sprint(min(millis("retention.ms", defaultRetention.Milliseconds()), millis("max.compaction.lag.ms", math.MaxInt64)))
+	if len(tried[topic].Configs) > 0 {
+		return fmt.Sprint(min(millis("retention.ms", defaultRetention.Milliseconds()), millis("max.compaction.lag.ms", math.MaxInt64)))
+	}
+	// The user may not see the brokers' settings, so only a refusal shows their bound.
+	for _, lag := range []time.Duration{defaultRetention, day, time.Hour, time.Minute} {
+		settings := map[string]*string{"cleanup.policy": new("compact"), "min.compaction.lag.ms": new(fmt.Sprint(lag.Milliseconds()))}
+		tried, _ = admin.ValidateCreateTopics(w.ctx, int32(w.partitions), int16(w.replicas), settings, topic)
+		if !errors.Is(tried[topic].Err, kerr.InvalidConfig) {
+			return *settings["min.compaction.lag.ms"]
+		}
+	}
+	return "0"
 }

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -37,7 +38,7 @@ func (w *tableWriter) enter(ids []int64) error {
 		if !known {
 			entry = tableEntry{Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
 		}
-		if w.tables.Enter(id, &entry.Entry) {
+		if lowered := entry.lowerFrom(starts[t.topic]); w.tables.Enter(id, &entry.Entry) || lowered {
 			w.putTable(id, entry)
 		}
 	}
@@ -168,15 +169,11 @@ func (w *tableWriter) idsIn(topics []*description) (ids []int64) {
 func (w *tableWriter) findEnds(topics []*description) (map[string][]int64, error) {
 	ends := map[string][]int64{}
 	for some := range slices.Chunk(topics, topicsPerRequest) {
-		listed, err := kadm.NewClient(w.client).ListEndOffsets(w.ctx, namesOf(some)...)
-		if err = cmp.Or(err, listed.Error()); err != nil {
+		listed, err := w.listEnds(w.ctx, some...)
+		if err != nil {
 			return nil, err
 		}
-		for name, partitions := range listed {
-			for partition := range int32(len(partitions)) {
-				ends[name] = append(ends[name], partitions[partition].Offset)
-			}
-		}
+		maps.Copy(ends, listed)
 		w.deadline.Reset(w.timeout)
 	}
 	return ends, nil
@@ -207,10 +204,28 @@ func (w *tableWriter) topicsNamed(names []string) (topics []*description) {
 	return topics
 }
 
-// lookFor describes topics that need not exist.
+// lookFor describes topics that need not exist. A broker that is cut off has not heard of the latest,
+// so one that the register has counts as gone only on the word of a broker that has just taken a record.
 func (w *tableWriter) lookFor(topics []*description) error {
+	if err := w.describeAll(w.client, topics); err != nil {
+		return err
+	}
+	doubted := slices.DeleteFunc(slices.Clone(topics), func(topic *description) bool {
+		entry, known := w.register.topics[topic.name]
+		return !known || topic.exists() && entry.ID == topic.topicID.String()
+	})
+	if len(doubted) == 0 {
+		return nil
+	}
+	if _, err := w.proveEnds(&w.description, 1); err != nil {
+		return err
+	}
+	return w.describeAll(w.producer.lastBroker, doubted)
+}
+
+func (w *tableWriter) describeAll(broker kmsg.Requestor, topics []*description) error {
 	for some := range slices.Chunk(topics, topicsPerRequest) {
-		if err := describe(w.ctx, w.client, some...); err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) {
+		if err := describe(w.ctx, broker, some...); err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) {
 			return err
 		}
 		w.deadline.Reset(w.timeout)

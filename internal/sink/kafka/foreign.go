@@ -71,7 +71,7 @@ func (w *tableWriter) check() error {
 	if err := w.checkEncodings(topics); err != nil {
 		return err
 	}
-	return w.probe(w.path, 0)
+	return w.probe(w.path, 1)
 }
 
 // Nor does a topic get a second store. Their tables may have the same names and ids, and so their rows the same keys.
@@ -140,12 +140,11 @@ func (w *writer) checkEncoding(topic string, record *kgo.Record) error {
 
 // judgeFirstRecords checks each partition's first record, until it finds one that is committed. It waits for no open transaction.
 func (w *writer) judgeFirstRecords(topic *description) error {
-	r, err := w.openReader(topic)
+	r, err := w.openGlancer(topic)
 	if err != nil {
 		return err
 	}
 	defer r.close()
-	r.glances = true
 	for partition, next := range r.starts {
 		r.isolation = readCommitted
 		record, err := r.first(int32(partition), &next)

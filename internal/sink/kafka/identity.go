@@ -50,8 +50,8 @@ func (w *writer) markAfter(known string) string {
 	return w.foundMark
 }
 
-// confirmTopic fails unless the open transaction's records are in the topics that the writer
-// has found. Older brokers take them for whichever topic has the name.
+// confirmTopic fails unless the open transaction's records are in the topics that the writer has found,
+// and follow all that those have confirmed. Older brokers take them for whichever topic has the name.
 func (w *writer) confirmTopic() (err error) {
 	if !w.hasID() {
 		if w.foundMark, err = w.readMark(); err != nil {
@@ -76,11 +76,10 @@ func (w *writer) confirmTopic() (err error) {
 		if topic.topicID != w.topics[topic.name].topicID {
 			return fmt.Errorf("looking for %s: %w", topic.name, errMadeAgain)
 		}
-		if topic.name == w.topic { // Its new partitions get notices.
-			w.allPartitions = topic.allPartitions
-		}
+		// New partitions get notices and watermarks. A broker that lags may not know of them.
+		w.topics[topic.name].allPartitions = max(w.topics[topic.name].allPartitions, topic.allPartitions)
 	}
-	return nil
+	return w.noteEnds()
 }
 
 func (w *writer) readMark() (string, error) {

@@ -74,6 +74,8 @@ type kafka struct {
 	tallyBytes         int
 	checkpointInterval time.Duration
 	progress           progress
+	ends               ends
+	recheckInterval    time.Duration
 	// ours has, by name, the ids of the topics that are known to have committed records in this encoding.
 	ours sync.Map
 	// unreadSettings warns that the user may not describe the topics' settings.
@@ -107,6 +109,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		flushInterval:      params.Duration("flush-interval", 200*time.Millisecond, transactionTimeout/3),
 		tallyBytes:         tallyBytes,
 		checkpointInterval: checkpointInterval,
+		recheckInterval:    recheckInterval,
 	}
 	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, isAvro && extension || !isAvro && k.watermarks)
 	k.registry, k.dispatchers = encoding.ParseRegistry(params, k.protocol), parseDispatchers(params, k.path, isAvro)
@@ -153,7 +156,7 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 	if env.Passive {
 		return destination.Finding{}, k.ping(ctx, env)
 	}
-	part := destination.Part{Source: source, Pace: new(destination.Pace)}
+	part := destination.Part{Source: source, Pace: new(destination.Pace), Report: func(error) {}}
 	w, err := k.open(ctx, env, part, fmt.Sprintf("%s%s-check-%s", k.prefix, source.Name, rand.Text()))
 	if missing, isMissing := errors.AsType[uncreated](err); isMissing {
 		return destination.Finding{Identity: destination.Identity{Place: missing.Error()}}, nil
@@ -176,7 +179,7 @@ func (k *kafka) Check(ctx context.Context, env destination.Environment, source d
 		} else if err != nil {
 			return err
 		}
-		return w.probe(w.topic, 0)
+		return w.probe(w.topic, 1)
 	})
 }
 
@@ -196,16 +199,18 @@ func (k *kafka) ping(ctx context.Context, env destination.Environment) error {
 	return client.Ping(ctx)
 }
 
-// probe produces a record whose transaction the caller must abort.
-func (w *writer) probe(topic string, partition int32) error {
+// probe gives each of a topic's first partitions a record, whose transaction the caller must abort.
+func (w *writer) probe(topic string, partitions int) error {
 	if w.env.Dry {
 		return nil
 	}
 	w.records.setTime(time.Now())
-	record, _ := w.records.ofNotice("check", w.notice, partition)
-	record.Topic, record.Value = topic, nil // A reader who does see aborted records skips a tombstone.
-	if err := w.produce(record); err != nil {
-		return err
+	for partition := range int32(partitions) {
+		record, _ := w.records.ofNotice("check", w.notice, partition)
+		record.Topic, record.Value = topic, nil // A reader who does see aborted records skips a tombstone.
+		if err := w.produce(record); err != nil {
+			return err
+		}
 	}
 	return w.send()
 }
@@ -232,7 +237,14 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	w.loadProgress(part.Scope().Epoch)
 	// Kafka lets the last producer to start win, even a former owner that has just woken up.
-	if err = part.Confirm(ctx); err == nil && part.Tables {
+	if err = part.Confirm(ctx); err == nil && w.identity.Place == part.Identity.Place && w.identity.Mark == cmp.Or(part.Identity.Mark, w.identity.Mark) {
+		w.ends.load(part.AckedEnds)
+		err = w.withTimeout(func() error {
+			_, err := w.listEnds(w.ctx, &w.description)
+			return err
+		})
+	}
+	if err == nil && part.Tables {
 		return newTableWriter(w), nil
 	}
 	if err == nil && (part.Identity.Place == "" || part.Identity.Partitions == 0 && w.allPartitions > 1) {

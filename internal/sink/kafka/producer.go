@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -55,6 +56,16 @@ type producer struct {
 	// lastBroker is the last to have taken a batch. inDoubt says that a batch may yet reach one.
 	lastBroker *kgo.Broker
 	inDoubt    bool
+	// taken has where the partitions have put the open transaction's batches.
+	taken map[partitionName]offsets
+	// endUnanswered says that a request to end a transaction may yet reach the coordinator.
+	endUnanswered atomic.Bool
+}
+
+// offsets bounds some batches of one partition. hasGoneBack says that one was put below the end of an earlier one.
+type offsets struct {
+	first, end  int64
+	hasGoneBack bool
 }
 
 // outcome is a round's. It has the failure of any earlier one.
@@ -90,8 +101,29 @@ func producerVersions() *kversion.Versions {
 func (p *producer) start() error {
 	grace, cancel := context.WithCancel(context.WithoutCancel(p.ctx))
 	context.AfterFunc(p.ctx, func() { time.AfterFunc(abortTimeout, cancel) })
-	p.grace, p.partitions, p.leaders = grace, map[partitionName]*partition{}, map[string]*description{}
+	p.grace, p.leaders, p.taken = grace, map[string]*description{}, map[partitionName]offsets{}
+	return p.beginEpoch(kmsg.NewPtrInitProducerIDRequest())
+}
+
+// OnBrokerE2E implements kgo.HookBrokerE2E, since the client repeats a request without a word.
+func (p *producer) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, exchange kgo.BrokerE2E) {
+	if key == kmsg.EndTxn.Int16() && exchange.Err() != nil {
+		p.endUnanswered.Store(true)
+	}
+}
+
+// fenceOwnEnds comes before a transaction. Within an epoch, the coordinator would take a late end of the last one for this one's.
+func (p *producer) fenceOwnEnds() error {
+	if !p.endUnanswered.Swap(false) {
+		return nil
+	}
 	request := kmsg.NewPtrInitProducerIDRequest()
+	request.ProducerID, request.ProducerEpoch = p.id, p.epoch // A former owner then fences no later one.
+	return p.beginEpoch(request)
+}
+
+func (p *producer) beginEpoch(request *kmsg.InitProducerIDRequest) error {
+	p.partitions = map[partitionName]*partition{}
 	request.TransactionalID, request.TransactionTimeoutMillis = &p.transactionalID, int32(transactionTimeout.Milliseconds())
 	return p.retry(p.ctx, func() error {
 		response, err := request.RequestWith(p.ctx, p.client)
@@ -205,6 +237,7 @@ func (p *producer) end(ctx context.Context, commit bool) error {
 			to.next = to.unconfirmed
 		}
 	}
+	clear(p.taken)
 	if p.last, p.earlier = nil, nil; p.added == nil {
 		return nil
 	}

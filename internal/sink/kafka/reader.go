@@ -43,9 +43,7 @@ type reader struct {
 	// starts and ends bound each partition's records, as of when the reader was opened.
 	starts, ends []int64
 	leaders      map[int32]int32
-	// extended has the partitions that extend has written to.
-	extended []int32
-	// glances says that only a few records are wanted, and that nothing may be written.
+	// glances says that only a few records are wanted.
 	glances   bool
 	isolation int8
 	// stable is where the oldest open transaction begins in the partition last fetched, or else its end.
@@ -89,20 +87,37 @@ func (w *writer) newFetcher() (_ *fetcher, err error) {
 	return f, err
 }
 
+// openReader is for reading all that a topic has confirmed. It commits the open transaction.
 func (w *writer) openReader(topic *description) (*reader, error) {
-	r := &reader{fetcher: w.fetcher, w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), isolation: readCommitted}
-	r.mu.Lock()
-	r.deadline, r.readers = w.deadline, r.readers+1
-	r.mu.Unlock()
-	admin := kadm.NewClient(r.client)
-	first, firstErr := admin.ListStartOffsets(w.ctx, topic.name)
-	last, lastErr := admin.ListEndOffsets(w.ctx, topic.name)
-	if err := cmp.Or(firstErr, lastErr, first.Error(), last.Error()); err != nil {
+	r, err := w.openGlancer(topic)
+	if err != nil {
+		return nil, err
+	}
+	if r.glances = false; w.env.Dry { // It may write nothing, and deletes nothing by what it reads.
+		return r, nil
+	}
+	if r.ends, err = w.proveEnds(topic, len(r.ends)); err != nil {
 		r.close()
 		return nil, err
 	}
-	for partition := range int32(len(last[topic.name])) {
-		r.starts, r.ends = append(r.starts, first[topic.name][partition].Offset), append(r.ends, last[topic.name][partition].Offset)
+	return r, nil
+}
+
+// openGlancer is for a few of a topic's first records. It writes nothing, so its ends may be too low.
+func (w *writer) openGlancer(topic *description) (*reader, error) {
+	r := &reader{fetcher: w.fetcher, w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), isolation: readCommitted, glances: true}
+	r.mu.Lock()
+	r.deadline, r.readers = w.deadline, r.readers+1
+	r.mu.Unlock()
+	first, firstErr := kadm.NewClient(r.client).ListStartOffsets(w.ctx, topic.name)
+	last, lastErr := w.listEnds(w.ctx, topic)
+	if err := cmp.Or(firstErr, lastErr, first.Error()); err != nil {
+		r.close()
+		return nil, err
+	}
+	r.ends = last[topic.name]
+	for partition := range int32(len(r.ends)) {
+		r.starts = append(r.starts, first[topic.name][partition].Offset)
 	}
 	return r, nil
 }
@@ -126,11 +141,13 @@ func (c watchedConn) Read(data []byte) (int, error) {
 	return n, err
 }
 
-func (f *fetcher) renewDeadline() {
+func (f *fetcher) renewDeadline() { f.postponeDeadline(0) }
+
+func (f *fetcher) postponeDeadline(by time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.readers > 0 {
-		f.deadline.Reset(f.timeout)
+		f.deadline.Reset(by + f.timeout)
 	}
 }
 
@@ -184,8 +201,8 @@ func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record))
 		r.leaders = nil
 		return err
 	}
-	if r.stable = answer.LastStableOffset; len(answer.RecordBatches) == 0 && r.stable > *next && !r.glances && !slices.Contains(r.extended, partition) {
-		return r.extend(partition)
+	if r.stable = answer.LastStableOffset; len(answer.RecordBatches) == 0 && !r.glances && answer.HighWatermark <= *next {
+		r.leaders = nil // The partition has a later record, so this leader may have been deposed.
 	}
 	aborted, end := newAborts(answer.AbortedTransactions), r.ends[partition]
 	for rest := answer.RecordBatches; len(rest) >= batchHeadBytes && *next < end; {
@@ -205,25 +222,6 @@ func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record))
 		}
 		rest, *next = rest[size:], min(after, end)
 		r.renewDeadline()
-	}
-	return nil
-}
-
-// extend gives a partition one more record, which is aborted. Compaction may have removed the last ones, and only a
-// later batch shows that. An empty answer does not, since a broker also gives one when its remote storage is slow.
-func (r *reader) extend(partition int32) error {
-	w := r.w
-	r.extended = append(r.extended, partition)
-	err := w.commit()
-	if err == nil {
-		err = w.probe(r.topic.name, partition)
-	}
-	if err == nil {
-		err = w.abort()
-	}
-	if err != nil {
-		w.fail(err) // Reading must not go on beside a transaction in doubt.
-		return context.Cause(w.ctx)
 	}
 	return nil
 }
@@ -252,18 +250,27 @@ func (r *reader) prepareFetch(partition int32, offset int64) (*kmsg.FetchRequest
 	return request, r.client.Broker(int(leader)), nil
 }
 
-func fetch(ctx context.Context, leader *kgo.Broker, request *kmsg.FetchRequest) (answer kmsg.FetchResponseTopicPartition, _ error) {
-	response, err := request.RequestWith(ctx, leader)
-	if err != nil {
-		return answer, err
-	}
-	// A broker that throttles its client answers with no partition.
-	for _, topic := range response.Topics {
-		for _, answer = range topic.Partitions {
-			return answer, kerr.ErrorForCode(answer.ErrorCode)
+// fetch asks again for as long as the broker throttles its client, since such an answer has no partition.
+func (r *reader) fetch(leader *kgo.Broker, request *kmsg.FetchRequest) (answer kmsg.FetchResponseTopicPartition, _ error) {
+	for {
+		response, err := request.RequestWith(r.w.ctx, leader)
+		if err != nil {
+			return answer, err
+		}
+		for _, topic := range response.Topics {
+			for _, answer = range topic.Partitions {
+				return answer, kerr.ErrorForCode(answer.ErrorCode)
+			}
+		}
+		if err := kerr.ErrorForCode(response.ErrorCode); err != nil || response.ThrottleMillis == 0 {
+			return answer, cmp.Or(err, errUnanswered)
+		}
+		throttle := time.Duration(response.ThrottleMillis) * time.Millisecond
+		r.w.part.Report(fmt.Errorf("the brokers' quota keeps the sink from reading topic %s for %s", r.topic.name, throttle))
+		if r.postponeDeadline(throttle); !wait.Sleep(r.w.ctx, throttle) {
+			return answer, context.Cause(r.w.ctx)
 		}
 	}
-	return answer, kerr.ErrorForCode(response.ErrorCode)
 }
 
 // aborts has, for each producer, the first offsets of its aborted transactions whose ends are still to come, in order.

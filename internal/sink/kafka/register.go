@@ -70,6 +70,16 @@ type tableEntry struct {
 	Stranded []stranded `json:"stranded,omitempty"`
 }
 
+// lowerFrom takes the ends of the entry's topic. One that is below From has gone back, and the id's next rows will lie there.
+func (e *tableEntry) lowerFrom(ends []int64) (lowered bool) {
+	for partition, end := range ends[:min(len(ends), len(e.From))] {
+		if end < e.From[partition] {
+			e.From[partition], lowered = end, true
+		}
+	}
+	return lowered
+}
+
 func newRegister(store string) register {
 	return register{
 		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[addressed.Name]spread{},
@@ -191,6 +201,9 @@ func (w *tableWriter) putTable(id int64, entry tableEntry) {
 	if former, known := w.register.tables[id]; known {
 		w.register.tablesIn[former.Topic]--
 	}
+	if topic := w.topics[entry.Topic]; topic != nil {
+		topic.inUse = true
+	}
 	w.register.count(id, entry)
 	entry.Format = registerFormat
 	w.register.tables[id] = entry
@@ -205,7 +218,10 @@ func (r *register) count(id int64, entry tableEntry) {
 }
 
 func (w *tableWriter) removeTable(id int64) {
-	w.register.tablesIn[w.register.tables[id].Topic]--
+	name := w.register.tables[id].Topic
+	if w.register.tablesIn[name]--; w.register.tablesIn[name] == 0 && w.topics[name] != nil {
+		w.topics[name].inUse = false
+	}
 	delete(w.register.tables, id)
 	w.addEntry(w.register.keyOf(tableKind, id), nil)
 }

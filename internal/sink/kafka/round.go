@@ -173,7 +173,8 @@ func (p *producer) confirm(requests map[int32][]*produceRequest) (worst error) {
 		for _, r := range queue {
 			answers := r.answers()
 			for name, b := range r.batches {
-				err, answered := answers[name]
+				answer, answered := answers[name]
+				err := kerr.ErrorForCode(answer.ErrorCode)
 				if !answered {
 					err, p.inDoubt = cmp.Or(r.err, errUnanswered), true
 				}
@@ -181,6 +182,7 @@ func (p *producer) confirm(requests map[int32][]*produceRequest) (worst error) {
 				case failed[b.to]:
 				case err == nil:
 					b.encoded, b.to.unconfirmed, p.lastBroker = nil, b.sequence+b.count, p.client.Broker(int(leader))
+					p.noteTaken(name, answer.BaseOffset, b.count)
 				default:
 					if failed[b.to], p.leaders[name.topic] = true, nil; !isFinal(worst) {
 						worst = err
@@ -192,11 +194,20 @@ func (p *producer) confirm(requests map[int32][]*produceRequest) (worst error) {
 	return worst
 }
 
-func (r *produceRequest) answers() map[partitionName]error {
-	answers := map[partitionName]error{}
+func (p *producer) noteTaken(name partitionName, base int64, count int32) {
+	took, earlier := p.taken[name]
+	if !earlier {
+		took.first = base
+	}
+	took.end, took.hasGoneBack = base+int64(count), took.hasGoneBack || base < took.end
+	p.taken[name] = took
+}
+
+func (r *produceRequest) answers() map[partitionName]kmsg.ProduceResponseTopicPartition {
+	answers := map[partitionName]kmsg.ProduceResponseTopicPartition{}
 	for _, topic := range cmp.Or(r.response, new(kmsg.ProduceResponse)).Topics {
 		for _, answer := range topic.Partitions {
-			answers[partitionName{topic.Topic, answer.Partition}] = kerr.ErrorForCode(answer.ErrorCode)
+			answers[partitionName{topic.Topic, answer.Partition}] = answer
 		}
 	}
 	return answers

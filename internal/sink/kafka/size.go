@@ -126,7 +126,7 @@ func (w *writer) checkStatedLimits(record *kgo.Record) error {
 	if size -= w.savedByCompression(record); size <= topic.topicLimit {
 		return nil
 	}
-	if err := w.readLimits(kadm.NewClient(w.client), topic.name); err != nil || size <= topic.topicLimit { // It may have been raised.
+	if err := w.readLimits(w.ctx, kadm.NewClient(w.client), topic.name); err != nil || size <= topic.topicLimit { // It may have been raised.
 		return err
 	}
 	return tooLarge{fmt.Errorf("it takes %d bytes, over the limit of %d, which is the topic's max.message.bytes", size, topic.topicLimit)}

@@ -41,6 +41,9 @@ type description struct {
 	topicLimit int
 	// policy and deleteRetention are its cleanup.policy and delete.retention.ms, or likewise empty.
 	policy, deleteRetention string
+	// inUse says that the writer may produce to it, and checked is when recheck last looked at it.
+	inUse   bool
+	checked time.Time
 }
 
 // refusedName says that Kafka will have no topic of some name.
@@ -116,8 +119,11 @@ func (w *writer) findTopics(client *kgo.Client, create bool, topics ...*descript
 			return err
 		}
 		w.deadline.Reset(w.timeout)
-		if err := w.readLimits(admin, namesOf(some)...); err != nil {
+		if err := w.readLimits(w.ctx, admin, namesOf(some)...); err != nil {
 			return err
+		}
+		for _, topic := range some {
+			topic.inUse = true
 		}
 		w.deadline.Reset(w.timeout)
 	}
@@ -168,8 +174,8 @@ func describe(ctx context.Context, broker kmsg.Requestor, topics ...*description
 	return err
 }
 
-func (w *writer) readLimits(admin *kadm.Client, names ...string) error {
-	described, err := admin.DescribeTopicConfigs(w.ctx, names...)
+func (w *writer) readLimits(ctx context.Context, admin *kadm.Client, names ...string) error {
+	described, err := admin.DescribeTopicConfigs(ctx, names...)
 	if _, denied := errors.AsType[*kadm.AuthError](err); denied {
 		w.unreadSettings.Do(func() {
 			slog.Warn("a Kafka sink may not describe its topics' settings, so it cannot tell whether retention would hide deletes "+
@@ -194,7 +200,7 @@ func (w *writer) readLimits(admin *kadm.Client, names ...string) error {
 	return err
 }
 
-// checkSettings refuses to begin with a topic that would drop, with no error, what the sink or its readers need.
+// checkSettings refuses a topic that would drop, with no error, what the sink or its readers need.
 func (w *writer) checkSettings(topic *description) error {
 	isRegister := w.part.Tables && topic.name == w.topic
 	switch millis, err := strconv.ParseInt(topic.deleteRetention, 10, 64); {

@@ -66,6 +66,8 @@ type writer struct {
 	// deadline runs during withTimeout.
 	deadline *time.Timer
 	retried  retriedErrors
+	// rechecked is when recheck last looked.
+	rechecked time.Time
 
 	// transaction is nil unless one is open.
 	transaction *transaction
@@ -95,6 +97,7 @@ func (k *kafka) open(ctx context.Context, env destination.Environment, part dest
 	}
 	w.connection, w.java = slices.Clip(append(connection, kgo.WithLogger(&w.retried))), javaPartitioner(w.topic)
 	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w.rechecked = time.Now()
 	part.Pace.Start(firstTransactionBytes, mostTransactionBytes)
 	if err := w.withTimeout(w.start); err != nil {
 		w.Close()
@@ -142,13 +145,14 @@ func (w *writer) start() error {
 }
 
 func (w *writer) startProducer() (err error) {
-	w.client, err = kgo.NewClient(append(w.connection,
+	p := &producer{transactionalID: w.transactionalID, compressor: w.compressor, retried: &w.retried, ctx: w.ctx}
+	w.client, err = kgo.NewClient(append(w.connection, kgo.WithHooks(p),
 		kgo.MetadataMinAge(metadataAge), kgo.RequestTimeoutOverhead(transactionTimeout/3), kgo.MaxVersions(producerVersions()))...)
 	if err != nil {
 		return err
 	}
-	w.producer = &producer{client: w.client, transactionalID: w.transactionalID, compressor: w.compressor, retried: &w.retried, ctx: w.ctx}
-	return w.producer.start()
+	w.producer, p.client = p, w.client
+	return p.start()
 }
 
 func (w *writer) Identity() destination.Identity { return w.identity }
@@ -253,6 +257,9 @@ func (w *writer) add(records ...*kgo.Record) error {
 // later get no keys: a key that moved would leave its old rows where neither order nor compaction reaches them.
 func (w *writer) produce(record *kgo.Record) error {
 	if w.transaction == nil {
+		if err := w.producer.fenceOwnEnds(); err != nil {
+			return err
+		}
 		w.transaction = &transaction{began: time.Now(), maxBytes: w.part.Pace.Size(), topics: map[string]bool{}}
 	}
 	open, size := w.transaction, batchedBytes(record)
@@ -301,6 +308,9 @@ func (w *writer) addToAll(op string, notice encoding.Notice) error {
 
 func (w *writer) Flush(checkpoint destination.Checkpoint) error {
 	return w.withTimeout(func() error {
+		if err := w.recheck(); err != nil {
+			return err
+		}
 		if w.writesNotices() && checkpoint.Watermark > w.watermark {
 			w.watermark = checkpoint.Watermark
 			if err := w.addWatermark(); err != nil {

@@ -35,10 +35,10 @@ func (s *Subscription) carried() *fairfeedv1.SinkReceipts {
 // MovedAt returns the epoch at which s's sink last moved to another destination, or 0.
 func (s *Subscription) MovedAt() uint64 { return s.Head.SinkReceipts.GetMovedAt() }
 
-// needsReceipts reports whether a destination that stores positions is s's, or may be again.
+// needsReceipts reports whether a destination that stores positions or has offsets is s's, or may be again.
 func (s *Subscription) needsReceipts() bool {
 	if uri, version := s.Sink(); uri != "" || version == 0 && s.Head.SinkReceipts == nil && s.Head.SinkIdentity == nil {
-		return s.SinkKind().KeepsPositions
+		return s.SinkKind().KeepsPositions || s.SinkKind().HasOffsets
 	}
 	return true
 }
@@ -127,6 +127,7 @@ func (e Standing) Receipts(epoch uint64) *fairfeedv1.SinkReceipts {
 	for _, due := range e.Dues() {
 		receipts.Parts = append(receipts.Parts, &fairfeedv1.SinkReceipt{
 			Epoch: due.Base.Epoch, Session: due.Base.Session, Serial: due.Base.Serial, Ts: due.TS, Generation: due.Generation, Sequence: due.Sequence,
+			Ends: []byte(due.Ends),
 		})
 	}
 	return receipts
