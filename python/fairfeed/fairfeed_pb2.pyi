@@ -1329,11 +1329,19 @@ class Table(_message.Message):
     def __init__(self, id: _Optional[int] = ..., database: _Optional[str] = ..., name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., virtual_columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., indexes: _Optional[_Iterable[_Union[Index, _Mapping]]] = ..., handle: _Optional[_Union[Table.Handle, str]] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., charset: _Optional[str] = ..., collation: _Optional[str] = ..., comment: _Optional[str] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ["after", "before", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot"]
+    __slots__ = ["after", "before", "converted", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot"]
     class Removal(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
+    class ConvertedEntry(_message.Message):
+        __slots__ = ["key", "value"]
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     AFTER_FIELD_NUMBER: _ClassVar[int]
     BEFORE_FIELD_NUMBER: _ClassVar[int]
+    CONVERTED_FIELD_NUMBER: _ClassVar[int]
     DROP: TableChange.Removal
     EMPTIED_FIELD_NUMBER: _ClassVar[int]
     EMPTIED_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -1346,6 +1354,7 @@ class TableChange(_message.Message):
     TRUNCATE: TableChange.Removal
     after: Table
     before: Table
+    converted: _containers.ScalarMap[int, int]
     emptied: bool
     emptied_partitions: _containers.RepeatedScalarFieldContainer[int]
     old_rows: bool
@@ -1353,7 +1362,7 @@ class TableChange(_message.Message):
     removal: TableChange.Removal
     replaced: bool
     snapshot: bool
-    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ...) -> None: ...
+    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ..., converted: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Tables(_message.Message):
     __slots__ = ["more", "tables"]

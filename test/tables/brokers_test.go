@@ -5,9 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
@@ -143,10 +145,9 @@ func TestARestoredBrokerStopsTheSinkUntilItIsFilledAgain(t *testing.T) {
 		sub := must(k.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: "feed"}))
 		return sub.Parts[0].Sink.GetState() == fairfeedv1.SinkStatus_STOPPED && strings.Contains(sub.Parts[0].Sink.LastError, "has lost records")
 	})
+	k.expect(t, "fairfeed subscription export before.json && grep '\"ends\": \"[^\"]' before.json")
 	k.expect(t, "fairfeed subscription pause feed && fairfeed subscription seek feed --force --to now --snapshot")
-	if exported := k.expect(t, "fairfeed subscription export feed"); strings.Contains(exported, "ends") {
-		t.Errorf("a snapshot leaves the ends: %s", exported)
-	}
+	k.expect(t, "fairfeed subscription export after.json && ! grep '\"ends\": \"[^\"]' after.json")
 	restored.Store(false)
 	k.expect(t, "fairfeed subscription resume feed")
 	s.run("INSERT t VALUES (2)")

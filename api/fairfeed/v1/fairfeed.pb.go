@@ -6719,7 +6719,9 @@ type TableChange struct {
 	// Only for a Kafka sink with readers=events: a snapshot would have no new rows, and is left out.
 	OldRows bool `protobuf:"varint,8,opt,name=old_rows,json=oldRows,proto3" json:"old_rows,omitempty"`
 	// The statement that has destroyed the rows of the table or partitions that after lacks.
-	Removal       TableChange_Removal `protobuf:"varint,9,opt,name=removal,proto3,enum=fairfeed.v1.TableChange_Removal" json:"removal,omitempty"`
+	Removal TableChange_Removal `protobuf:"varint,9,opt,name=removal,proto3,enum=fairfeed.v1.TableChange_Removal" json:"removal,omitempty"`
+	// Only for a Kafka sink with ddl=true: by the id of each column that was converted, the id that it had.
+	Converted     map[int64]int64 `protobuf:"bytes,10,rep,name=converted,proto3" json:"converted,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6815,6 +6817,13 @@ func (x *TableChange) GetRemoval() TableChange_Removal {
 		return x.Removal
 	}
 	return TableChange_REMOVAL_UNSPECIFIED
+}
+
+func (x *TableChange) GetConverted() map[int64]int64 {
+	if x != nil {
+		return x.Converted
+	}
+	return nil
 }
 
 // The definition of one of TiDB's tables, with only what SQL can see.
@@ -8380,7 +8389,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8392,7 +8401,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8441,7 +8450,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8453,7 +8462,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8514,7 +8523,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8526,7 +8535,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9229,7 +9238,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x99\x03\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x9e\x04\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
@@ -9239,7 +9248,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\voverwritten\x18\x06 \x01(\bR\voverwritten\x12\x1a\n" +
 	"\breplaced\x18\a \x01(\bR\breplaced\x12\x19\n" +
 	"\bold_rows\x18\b \x01(\bR\aoldRows\x12:\n" +
-	"\aremoval\x18\t \x01(\x0e2 .fairfeed.v1.TableChange.RemovalR\aremoval\":\n" +
+	"\aremoval\x18\t \x01(\x0e2 .fairfeed.v1.TableChange.RemovalR\aremoval\x12E\n" +
+	"\tconverted\x18\n" +
+	" \x03(\v2'.fairfeed.v1.TableChange.ConvertedEntryR\tconverted\x1a<\n" +
+	"\x0eConvertedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\":\n" +
 	"\aRemoval\x12\x17\n" +
 	"\x13REMOVAL_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bTRUNCATE\x10\x01\x12\b\n" +
@@ -9497,7 +9511,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
 	(SubscriptionSpec_Start)(0),         // 1: fairfeed.v1.SubscriptionSpec.Start
@@ -9592,10 +9606,11 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*QueueStatus)(nil),                 // 90: fairfeed.v1.QueueStatus
 	(*Effects_Scope)(nil),               // 91: fairfeed.v1.Effects.Scope
 	(*FormerDivision_Acknowledged)(nil), // 92: fairfeed.v1.FormerDivision.Acknowledged
-	(*Index_Part)(nil),                  // 93: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 94: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 95: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 96: google.protobuf.Timestamp
+	nil,                                 // 93: fairfeed.v1.TableChange.ConvertedEntry
+	(*Index_Part)(nil),                  // 94: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 95: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 96: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 97: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	18,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -9608,13 +9623,13 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	4,   // 7: fairfeed.v1.SubscriptionSpec.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 8: fairfeed.v1.SubscriptionSpec.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
 	21,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	96,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	97,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	6,   // 11: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	26,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	29,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	31,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
 	33,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	96,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	97,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	28,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	25,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
 	32,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
@@ -9625,7 +9640,7 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	18,  // 24: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
 	27,  // 25: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	7,   // 26: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	96,  // 27: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	97,  // 27: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
 	30,  // 28: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	8,   // 29: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
 	18,  // 30: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
@@ -9653,7 +9668,7 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	91,  // 52: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
 	51,  // 53: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
 	21,  // 54: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	96,  // 55: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	97,  // 55: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
 	57,  // 56: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
 	55,  // 57: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
 	54,  // 58: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
@@ -9707,65 +9722,66 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	75,  // 106: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
 	75,  // 107: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
 	13,  // 108: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
-	76,  // 109: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	76,  // 110: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	77,  // 111: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	14,  // 112: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	78,  // 113: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	15,  // 114: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	71,  // 115: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	93,  // 116: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	16,  // 117: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	94,  // 118: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	85,  // 119: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	88,  // 120: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	89,  // 121: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	90,  // 122: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	84,  // 123: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	17,  // 124: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	31,  // 125: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	87,  // 126: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	32,  // 127: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	31,  // 128: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	86,  // 129: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
-	95,  // 130: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	18,  // 131: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	18,  // 132: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
-	38,  // 133: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	39,  // 134: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	41,  // 135: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	42,  // 136: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	43,  // 137: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	46,  // 138: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	34,  // 139: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	47,  // 140: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	49,  // 141: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	50,  // 142: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	37,  // 143: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	58,  // 144: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	79,  // 145: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	81,  // 146: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	82,  // 147: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	24,  // 148: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	40,  // 149: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	24,  // 150: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	24,  // 151: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	24,  // 152: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	24,  // 153: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	35,  // 154: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	48,  // 155: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	50,  // 156: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	40,  // 157: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	40,  // 158: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	59,  // 159: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	80,  // 160: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	83,  // 161: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	83,  // 162: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	148, // [148:163] is the sub-list for method output_type
-	133, // [133:148] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	93,  // 109: fairfeed.v1.TableChange.converted:type_name -> fairfeed.v1.TableChange.ConvertedEntry
+	76,  // 110: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	76,  // 111: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	77,  // 112: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	14,  // 113: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	78,  // 114: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	15,  // 115: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	71,  // 116: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	94,  // 117: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	16,  // 118: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	95,  // 119: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	85,  // 120: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	88,  // 121: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	89,  // 122: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	90,  // 123: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	84,  // 124: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	17,  // 125: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	31,  // 126: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	87,  // 127: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	32,  // 128: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	31,  // 129: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	86,  // 130: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
+	96,  // 131: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	18,  // 132: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	18,  // 133: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
+	38,  // 134: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	39,  // 135: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	41,  // 136: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	42,  // 137: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	43,  // 138: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	46,  // 139: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	34,  // 140: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	47,  // 141: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	49,  // 142: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	50,  // 143: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	37,  // 144: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	58,  // 145: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	79,  // 146: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	81,  // 147: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	82,  // 148: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	24,  // 149: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	40,  // 150: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	24,  // 151: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 152: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 153: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 154: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	35,  // 155: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	48,  // 156: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	50,  // 157: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	40,  // 158: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	40,  // 159: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	59,  // 160: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	80,  // 161: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	83,  // 162: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	83,  // 163: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	149, // [149:164] is the sub-list for method output_type
+	134, // [134:149] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -9813,7 +9829,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   78,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -91,7 +91,7 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 	ctx, stop := s.untilNoTables(ctx, sub)
 	defer stop()
 	send = oneAtATime(send)
-	w := &stepWriter{send: send, eventsOnly: sub.SinkKind().EventsOnly}
+	w := &stepWriter{send: send, eventsOnly: sub.SinkKind().EventsOnly, runsDDLs: sub.SinkKind().RunsDDLs}
 	rules, err := s.Rules(ctx, sub, max(leg.ProgressTs, leg.Selection.FromTs))
 	if err != nil {
 		return err
@@ -193,11 +193,13 @@ type stepWriter struct {
 	send    func(*pullerv1.ReadResponse) error
 	// eventsOnly says that the readers would take a row that comes again for a new one.
 	eventsOnly bool
-	importing  importing
-	awaited    string
-	ts         uint64
-	encoded    []byte
-	err        error
+	// runsDDLs says that they must have it all the same, where no statement could make it.
+	runsDDLs  bool
+	importing importing
+	awaited   string
+	ts        uint64
+	encoded   []byte
+	err       error
 }
 
 // stopAt is here and not in the stream, which sees only the tables that it follows.
@@ -240,7 +242,8 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 	effects, err := w.effects(commit)
 	for i := 0; i < len(effects) && err == nil; i++ {
 		kind, table := byte('t'), effects[i].After
-		effects[i].OldRows = w.eventsOnly && !commit.Imports(table)             // The stream may yet add a snapshot.
+		derived := !w.runsDDLs || w.derive(commit, effects[i])
+		effects[i].OldRows = w.eventsOnly && derived && !commit.Imports(table)  // The stream may yet add a snapshot.
 		if table == effects[i].Before && !w.view.At(commit.TS-1).Sends(table) { // A command has added it.
 			effects[i].OldRows = false
 		}
@@ -250,6 +253,13 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 		w.add(kind, binary.BigEndian.AppendUint64(nil, uint64(table.Id)), &pullerv1.SchemaStep{Step: &pullerv1.SchemaStep_Table{Table: effects[i]}})
 	}
 	return err
+}
+
+// derive is schema.Commit.Derive, but for the values and rows that the rules show from this commit on.
+func (w *stepWriter) derive(commit schema.Commit, effect *fairfeedv1.TableChange) (hasRows bool) {
+	shown := &fairfeedv1.TableChange{Before: effect.Before, After: effect.After}
+	w.view.At(commit.TS).Amend(shown)
+	return commit.Derive(effect) && !shown.Snapshot
 }
 
 func (w *stepWriter) addPrefixes(commit schema.Commit) error {

@@ -21,6 +21,8 @@ type Kind struct {
 	SilentClears bool
 	// EventsOnly says that its readers of tables keep no copy, and would take a row that comes again for a new one.
 	EventsOnly bool
+	// RunsDDLs says that its readers may keep tables by running a statement for each schema change.
+	RunsDDLs bool
 	// GetsLists says that its readers match a list of the tables to their copy, as a consumer does.
 	GetsLists bool
 	// Nameless says that it cannot say who it is, so any two URIs may lead to it.
@@ -50,6 +52,7 @@ func Of(uri string) Kind {
 	kind := byScheme[strings.ToLower(scheme)]
 	kind.EventsOnly = kind.ByAddress && (strings.EqualFold(Param(uri, "readers"), "events") || Param(uri, "del") != "")
 	kind.ByAddress = kind.ByAddress && !kind.EventsOnly
+	kind.RunsDDLs = kind.HasOffsets && strings.EqualFold(Param(uri, "ddl"), "true")
 	watermarks := strings.EqualFold(cmp.Or(Param(uri, "watermarks"), Param(uri, "enable-tidb-extension")), "true")
 	kind.SilentClears = kind.ByAddress && strings.EqualFold(Param(uri, "protocol"), "debezium") && !watermarks
 	return kind

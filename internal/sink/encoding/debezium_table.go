@@ -23,6 +23,8 @@ type debezium struct {
 	// These are the handling modes of DECIMAL and BIGINT UNSIGNED.
 	decimals, unsigned   string
 	plainKeys, unwrapped bool
+	// lenient is zone.substitutes.
+	lenient bool
 }
 
 type debeziumTable struct {
@@ -62,7 +64,7 @@ func (d debezium) Unwrapped() Protocol {
 
 func (d debezium) Table(table *fairfeedv1.Table) Table {
 	t := &debeziumTable{debezium: d, members: members(table.Columns), source: d.source(table.Database, table.Name)}
-	t.rowKey = rowKey{columns: table.Columns, keyColumns: schema.KeyColumns(table), replacesDates: true}
+	t.rowKey = rowKey{zone: zone{substitutes: d.lenient}, columns: table.Columns, keyColumns: schema.KeyColumns(table), replacesDates: true}
 	var fields, keyFields []connectSchema
 	for _, column := range table.Columns {
 		field, writer := d.column(column)

@@ -3,13 +3,16 @@ package encoding
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/sr"
 
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -17,7 +20,23 @@ import (
 type Registry struct {
 	url, user    string
 	password, ca destination.Secret
+	// ids outlives a writer, so that one which a registry's limit has failed leaves less for the next.
+	ids map[registered]uint32
 }
+
+type registered struct {
+	subject string
+	digest  [sha256.Size]byte
+}
+
+// KeySchema is one that a registry has. Its JSON is stored.
+type KeySchema struct {
+	Digest string `json:"digest"`
+	ID     uint32 `json:"id"`
+}
+
+// throttled spaces the tries at a registry that limits its rate.
+var throttled = wait.Backoff{First: 100 * time.Millisecond, Max: 2 * time.Second}
 
 // ParseRegistry reads the parameters that begin with schema-registry.
 func ParseRegistry(params *destination.Params, protocol Protocol) *Registry {
@@ -26,13 +45,14 @@ func ParseRegistry(params *destination.Params, protocol Protocol) *Registry {
 		password: params.Secret("schema-registry-password"), ca: params.Secret("schema-registry-ca"),
 	}
 	switch _, needed := protocol.(avro); {
-	case !needed && r == Registry{}:
+	case !needed && r.url+r.user == "" && r.password+r.ca == "":
 		return nil
 	case !needed || r.url == "":
 		params.Failf("protocol=avro and schema-registry go together")
 	case (r.user == "") != (r.password == ""):
 		params.Failf("schema-registry-user and schema-registry-password go together")
 	}
+	r.ids = map[registered]uint32{}
 	return &r
 }
 
@@ -69,31 +89,46 @@ func (r *Registry) Check(ctx context.Context, env destination.Environment) error
 }
 
 // Register gives a table its schemas' ids, under the subjects that TiCDC has for its topic.
-func (r *Registry) Register(ctx context.Context, env destination.Environment, topic string, table Table) error {
+func (r *Registry) Register(ctx context.Context, env destination.Environment, topic string, table Table) (key KeySchema, _ error) {
 	t, isAvro := table.(*avroTable)
 	if !isAvro {
-		return nil
+		return key, nil
 	}
 	if err := t.checkNames(); err != nil {
-		return err
+		return key, err
 	}
-	return r.call(env, func(client *sr.Client) (err error) {
+	err := r.call(env, func(client *sr.Client) (err error) {
 		subject := strings.ReplaceAll(topic, ".", "_")
-		if t.keyID, err = register(ctx, client, subject+"-key", t.keySchema); err == nil {
-			t.valueID, err = register(ctx, client, subject+"-value", t.valueSchema)
+		if t.keyID, err = r.register(ctx, client, subject+"-key", t.keySchema); err == nil {
+			t.valueID, err = r.register(ctx, client, subject+"-value", t.valueSchema)
 		}
 		return err
 	})
+	return KeySchema{fmt.Sprintf("%.8x", sha256.Sum256(marshal(t.keySchema))), t.keyID}, err
 }
 
-func register(ctx context.Context, client *sr.Client, subject string, schema avroRecord) (uint32, error) {
-	id, err := client.RegisterSchema(ctx, subject, sr.Schema{Schema: string(marshal(schema))}, -1, -1)
+func (r *Registry) register(ctx context.Context, client *sr.Client, subject string, schema avroRecord) (uint32, error) {
+	text := marshal(schema)
+	name := registered{subject, sha256.Sum256(text)}
+	if id, known := r.ids[name]; known {
+		return id, nil
+	}
+	var id int
+	var err error
+	for failures := 1; ; failures++ {
+		id, err = client.RegisterSchema(ctx, subject, sr.Schema{Schema: string(text)}, -1, -1)
+		if refusal, refused := errors.AsType[*sr.ResponseError](err); !refused || refusal.StatusCode != http.StatusTooManyRequests || !throttled.Sleep(ctx, failures) {
+			break
+		}
+	}
 	switch refusal, refused := errors.AsType[*sr.ResponseError](err); {
 	case refused && refusal.StatusCode == http.StatusConflict:
 		return 0, destination.Permanentf("the schema of table %s is incompatible with the earlier ones of subject %s: %.1000s; "+
 			"once its readers can take it, lower that subject's compatibility, and resume the subscription", schema.Name, subject, refusal.Message)
 	case refused && refusal.StatusCode == http.StatusUnprocessableEntity:
 		return 0, destination.Permanentf("it refuses the schema of table %s for subject %s: %.1000s", schema.Name, subject, refusal.Message)
+	case err == nil:
+		r.ids[name] = uint32(id)
 	}
 	return uint32(id), err
 }

@@ -26,6 +26,8 @@ type Protocol interface {
 	Unwrapped() Protocol
 	// AppendDeleteOf appends the delete of the row that an insert or an update has left. It reports false if Table wrote no such value.
 	AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool)
+	// OnlyKey returns a row's value with null for each column that its key lacks, for AppendDeleteOf. It returns nil if Table wrote no such record.
+	OnlyKey(key, value []byte) []byte
 	// Watermark returns the key and the value of TiCDC's message for one.
 	Watermark(ts uint64, nowMillis int64) (key, value []byte)
 	// DDL returns TiCDC's message for one, and whether that goes to every partition or to the first. Avro has none.
@@ -41,6 +43,8 @@ type Table interface {
 	AppendKey(dst, storeKey []byte, values []row.Value) []byte
 	// CheckKey fails if other values could be written as the same key. It takes nil for no row.
 	CheckKey(values []row.Value) error
+	// Check is CheckKey for a row that is written. Unless the URI has substitute=true, it fails for any value that would become another.
+	Check(values []row.Value) error
 	// AppendValue needs an update's previous values. It appends nothing if the row's record is a tombstone.
 	AppendValue(dst []byte, r *row.Row, nowMillis int64) []byte
 }
@@ -60,6 +64,7 @@ func ParseBoth(params *destination.Params, extension bool) (_ Options, suitsKeys
 		unsigned: params.Choice("debezium-bigint-unsigned-handling-mode", plain.unsigned, "exact", "long", "string"),
 	}
 	z := parseZone(params)
+	z.substitutes = params.Bool("substitute", false)
 	a := avro{
 		zone: z, extension: extension, decimals: params.Choice("avro-decimal-handling-mode", "precise", "precise", "string"),
 		// TiCDC's default is long, which wraps values from 2^63 on.
@@ -81,6 +86,7 @@ func ParseBoth(params *destination.Params, extension bool) (_ Options, suitsKeys
 	case hasFormats && !suitsKeys:
 		params.Failf("key-format and value-format are for keys, and its protocol or other parameters are for tables")
 	}
+	d.lenient = z.substitutes
 	switch {
 	case hasFormats || name == "raw":
 		return options, suitsKeys, nil
@@ -152,6 +158,26 @@ func (k *rowKey) CheckKey(values []row.Value) error {
 		default:
 			if v.Kind() == row.Text && !utf8.Valid(v.Bytes()) {
 				return fmt.Errorf("its key's column %q has text that is not UTF-8, which its record cannot tell from other text unless the column is VARBINARY", c.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (k *rowKey) Check(values []row.Value) error {
+	if err := k.CheckKey(values); err != nil || k.substitutes {
+		return err
+	}
+	for i := range values {
+		switch v := &values[i]; v.Kind() {
+		case row.Date, row.DateTime:
+			if _, valid := v.Time(); !valid && k.replacesDates {
+				return fmt.Errorf("its column %q has a date that no calendar has, which Debezium cannot write; "+
+					"add substitute=true to the URI to write null or 1970-01-01", k.columns[i].Name)
+			}
+		case row.Text:
+			if !utf8.Valid(v.Bytes()) {
+				return fmt.Errorf("its column %q has text that is not UTF-8; add substitute=true to the URI to read that as Latin-1", k.columns[i].Name)
 			}
 		}
 	}

@@ -16,6 +16,8 @@ type zone struct {
 	location *time.Location
 	// copies says that readers find rows by their keys.
 	copies bool
+	// substitutes lets a value that the protocol cannot write become another.
+	substitutes bool
 }
 
 func parseZone(params *destination.Params) zone {
@@ -47,6 +49,19 @@ func (z zone) local(c *fairfeedv1.Column, v, space *row.Value) *row.Value {
 	}
 	*space = v.In(z.location)
 	return space
+}
+
+// LocalizeDefaults puts the constants of a table's columns in the time zone of a protocol's rows, in which its readers run a DDL.
+func LocalizeDefaults(protocol Protocol, table *fairfeedv1.Table) {
+	c, _ := protocol.(canal)
+	for _, column := range table.GetColumns() {
+		for _, constant := range []**string{&column.DefaultValue, &column.OriginalDefault} {
+			alone := &fairfeedv1.Column{Type: column.Type, Scale: column.Scale, LocalDefaults: column.LocalDefaults, DefaultValue: *constant}
+			if v, ok := row.Default(alone); ok && c.shifts(column) {
+				*constant = new(v.In(c.location).String())
+			}
+		}
+	}
 }
 
 // checkUnique fails for a time whose text an earlier one had, before the clocks were put back.

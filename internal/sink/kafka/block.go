@@ -71,7 +71,7 @@ func (b *block) encode() error {
 func (b *block) appendPlain(t *table, c *change.Change) []*kgo.Record {
 	m := &b.maker
 	switch values, previous, err := t.Decode(&m.buffer, c); {
-	case err != nil || t.encoder.CheckKey(values) != nil || t.encoder.CheckKey(previous) != nil:
+	case err != nil || t.encoder.Check(values) != nil || t.encoder.CheckKey(previous) != nil:
 	case c.Op == fairfeedv1.Change_DELETE:
 		return m.appendDelete(b.records, t, t.encoder, c, previous)
 	case previous == nil && (!t.Wanders || c.Op == fairfeedv1.Change_SNAPSHOT):

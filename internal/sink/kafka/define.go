@@ -1,17 +1,13 @@
 package kafka
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
-	"github.com/fairfeed/fairfeed/internal/sink/mysql"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -46,7 +42,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		} else if err := w.checkNoneLost(); err != nil {
 			return err
 		}
-		announced := w.withoutKept(s.Changes)
+		announced := s.Changes
 		s.Changes = w.deletingRehashed(s.Changes)
 		step, err := w.tables.Take(s)
 		defined := step.Defined
@@ -60,8 +56,19 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			}
 			maps.Copy(w.register.tables, unmigrated)
 			return w.follow(w.topicsOf(defined))
-		case s.Listed != nil:
-			return w.matchList(step)
+		}
+		if err := w.separateTopics(defined); err != nil {
+			return err
+		}
+		if s.Listed != nil {
+			if err := w.matchList(step); err != nil {
+				return err
+			}
+			return w.announceList(s.Listed)
+		}
+		told, err := w.asReadersTakeThem(announced)
+		if err != nil {
+			return err
 		}
 		w.unscanned = nil // A schema change brings the rows of every id that it brings.
 		if err := w.checkChangesSeen(s); err != nil {
@@ -82,7 +89,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		if err := w.enter(defined); err != nil {
 			return err
 		}
-		return w.addDDLs(announced)
+		return w.announce(told, 0)
 	})
 }
 
@@ -140,51 +147,11 @@ func (w *tableWriter) checkWritable(ids []int64) error {
 	return nil
 }
 
-// addDDLs sends a rename to the topic of the former name, as TiCDC does.
-func (w *tableWriter) addDDLs(changes []*fairfeedv1.TableChange) error {
-	if !w.ddl {
-		return nil
-	}
-	var topic *description
-	for _, ddl := range mysql.Statements(changes) {
-		ddl.CommitTS = w.tables.TS
-		// A name that only breaks a cycle of renames has no topic.
-		if named := w.topics[w.topicOf(cmp.Or(ddl.Before, ddl.After))]; named != nil {
-			topic = named
-		}
-		if topic == nil || !w.isIntact(topic) {
-			continue
-		}
-		key, value, everywhere := w.protocol.DDL(ddl, w.records.now.UnixMilli())
-		for partition := int32(0); partition == 0 || everywhere && int(partition) < topic.allPartitions; partition++ {
-			err := w.addWhole(w.rows.address(w.records.newRecord(key, value, ddlOp, ddl.CommitTS), nil, topic.name, partition))
-			if isTooLarge(err) {
-				return destination.Permanentf("topic %s refuses the message of a DDL: %w; raise that limit", topic.name, err)
-			} else if err != nil {
-				return err
-			}
-		}
-	}
-	return w.commit()
-}
-
-// withoutKept returns changes whose DDLs take away none of the rows that an archive keeps.
-func (w *tableWriter) withoutKept(changes []*fairfeedv1.TableChange) (told []*fairfeedv1.TableChange) {
-	for _, c := range changes {
-		if w.part.Keeps(c) {
-			if c.After == nil {
-				continue
-			}
-			c = proto.CloneOf(c)
-			c.OldRows = true
-		}
-		told = append(told, c)
-	}
-	return told
-}
-
 // matchList makes the topics match the tables with which a stream begins, whatever has happened since the register was written.
 func (w *tableWriter) matchList(step addressed.Step) error {
+	if err := w.checkSkips(); err != nil {
+		return err
+	}
 	if err := w.migrate(); err != nil {
 		return err
 	}
@@ -199,7 +166,7 @@ func (w *tableWriter) matchList(step addressed.Step) error {
 	if err := w.checkSeen(append(addressed.Within(ids, owed), vacated...)); err != nil {
 		return err
 	}
-	if err := w.owe(w.tables.Refills(vacated, w.register.tables)); err != nil {
+	if err := w.owe(append(w.tables.Refills(vacated, w.register.tables), w.findUnfilled(ids)...)); err != nil {
 		return err
 	}
 	if err := w.checkWritable(w.losingRows(ids, vacated, owed)); err != nil {
@@ -249,6 +216,7 @@ func (w *tableWriter) vacate(ids, defined []int64) error {
 		entry := w.register.tables[id]
 		if w.isIntact(w.topics[entry.Topic]) {
 			w.register.vacated[entry.Topic] = w.tables.TS
+			w.enterTopic(entry.Topic, w.register.topics[entry.Topic])
 		}
 		if (b.Met[id] || w.eventsOnly || w.tables.Spares(id)) && !w.register.spreads[entry.Name].Used {
 			w.putSpread(entry.Name, w.usedSpread(entry))

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -73,6 +75,20 @@ func parsePartitioning(params *destination.Params, suffix string, fallback parti
 
 func (k *kafka) dispatcherOf(table *fairfeedv1.Table) dispatcher {
 	return k.dispatchers[slices.IndexFunc(k.dispatchers, func(d dispatcher) bool { return d.matcher == nil || d.matcher.Matches(table.Database, table.Name) })]
+}
+
+func (k *kafka) hashesAsTiCDC() bool {
+	return slices.ContainsFunc(k.dispatchers, func(d dispatcher) bool { return d.Kind != "" })
+}
+
+// withTiCDCsKey puts first the unique key that TiCDC takes in place of a primary one: the first of those with the fewest columns.
+func withTiCDCsKey(table *fairfeedv1.Table) *fairfeedv1.Table {
+	if first, _ := schema.KeyIndex(table); first == nil || first.Primary {
+		return table
+	}
+	table = proto.CloneOf(table)
+	slices.SortStableFunc(table.Indexes, func(a, b *fairfeedv1.Index) int { return cmp.Compare(len(a.Parts), len(b.Parts)) })
+	return table
 }
 
 // byKey reports whether the table's key is hashed, whichever that is.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -34,6 +35,12 @@ func (w *tableWriter) enter(ids []int64) error {
 		entry, known := w.register.tables[id]
 		if err := w.enterSpread(t, known); err != nil {
 			return err
+		}
+		// Another part may get all of the table's rows, and only this one can store their keys' schema.
+		if w.registry != nil && w.part.Count > 1 && w.register.topics[t.topic].Key.ID == 0 {
+			if err := w.compile(t); err != nil {
+				return err
+			}
 		}
 		if !known {
 			entry = tableEntry{Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
@@ -119,6 +126,10 @@ func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
 	}
 	for _, topic := range fresh {
 		entry := topicEntry{ID: topic.topicID.String(), Shape: w.protocol.Shape(), Partitions: topic.allPartitions}
+		// TiCDC hashes over only so many of the partitions of the URI's own topic.
+		if topic.name == w.path && w.partitionsAsked && w.hashesAsTiCDC() {
+			entry.Partitions = min(w.partitions, topic.allPartitions)
+		}
 		if err := w.lookBack(topic, starts[topic.name], &entry); err != nil {
 			return nil, err
 		}
@@ -128,12 +139,71 @@ func (w *tableWriter) adopt(topics []*description) (map[string][]int64, error) {
 		return nil, err
 	}
 	for name, entry := range entries {
-		if w.eventsOnly {
-			entry.EventsBy = w.part.ID
-		}
-		w.putTopic(name, entry)
+		w.enterTopic(name, entry)
 	}
 	return starts, nil
+}
+
+// enterTopic stores for whom a topic is written.
+func (w *tableWriter) enterTopic(name string, entry topicEntry) {
+	if w.eventsOnly {
+		entry.EventsBy = w.part.ID
+	}
+	entry.Skips = strings.Join(w.part.Skips.Words(), ",")
+	w.putTopic(name, entry)
+}
+
+// checkSkips keeps a mirror from the topics of an archive, for as long as those exist.
+func (w *tableWriter) checkSkips() error {
+	var names []string
+	for id, entry := range w.register.tables {
+		if entry.Subscription == w.part.Name || w.tables.ByID[id] != nil {
+			names = append(names, entry.Topic)
+		}
+	}
+	for _, t := range w.tables.ByID {
+		names = append(names, t.topic)
+	}
+	check := func(name string) error {
+		return w.part.CheckSkips(strings.FieldsFunc(w.register.topics[name].Skips, func(r rune) bool { return r == ',' }))
+	}
+	archives := w.topicsNamed(slices.DeleteFunc(names, func(name string) bool { return check(name) == nil }))
+	err := w.lookFor(archives)
+	if at := slices.IndexFunc(archives, w.isIntact); at >= 0 && err == nil {
+		return check(archives[at].name)
+	}
+	return err
+}
+
+// separateTopics gives a new topic its second name if another's differs only in '.' and '_'. A broker lets one
+// request create both, and Avro would have one subject for the two, before any broker is asked.
+func (w *tableWriter) separateTopics(ids []int64) error {
+	fold := func(name string) string { return strings.ReplaceAll(name, ".", "_") }
+	isRegistered := func(topic *description) bool { return w.register.topics[topic.name].Partitions > 0 }
+	fresh := slices.DeleteFunc(w.topicsOf(ids), isRegistered)
+	if len(fresh) == 0 {
+		return nil
+	}
+	alike := map[string][]string{}
+	for _, name := range append(slices.Sorted(maps.Keys(w.register.topics)), namesOf(fresh)...) {
+		alike[fold(name)] = append(alike[fold(name)], name)
+	}
+	for _, names := range alike {
+		if len(names) == 1 {
+			continue
+		}
+		topics := w.topicsNamed(names)
+		if err := w.lookFor(topics); err != nil {
+			return err
+		}
+		first := topics[max(0, slices.IndexFunc(topics, (*description).exists))]
+		for _, id := range ids {
+			if t := w.tables.ByID[id]; slices.Contains(names, t.topic) && t.topic != first.name && !w.topics[t.topic].exists() && !isRegistered(w.topics[t.topic]) {
+				t.topic = secondName(t.topic)
+			}
+		}
+	}
+	return nil
 }
 
 // forgetTablesIn removes the entries that other subscriptions have left for topics whose rows are gone.

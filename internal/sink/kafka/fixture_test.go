@@ -84,7 +84,9 @@ func newFake(t *testing.T, options ...kfake.Opt) fixture {
 func (f fixture) sink(params string) destination.Destination { return f.tableSink("orders?" + params) }
 
 func (f fixture) tableSink(rest string) destination.Destination {
-	return sinktest.Parse(f, Parse, "kafka://"+f.address+"/"+f.prefix+rest+"&partition-num=1&write-timeout=20s&name-prefix="+f.prefix)
+	sink := sinktest.Parse(f, Parse, "kafka://"+f.address+"/"+f.prefix+rest+"&write-timeout=20s&name-prefix="+f.prefix).(*kafka)
+	sink.partitions = 1
+	return sink
 }
 
 func (f fixture) register(path string) string {

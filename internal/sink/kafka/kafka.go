@@ -60,6 +60,7 @@ type kafka struct {
 
 	createTopic          bool
 	partitions, replicas int
+	partitionsAsked      bool
 	// askedRetention is the delete.retention.ms of the compacted topics that the sink creates, or 0 if the URI leaves it open.
 	askedRetention time.Duration
 	// prefix begins the transactional ids and the name of the register.
@@ -96,6 +97,7 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		tombstones:         params.Bool("tombstones", false),
 		createTopic:        params.Bool("auto-create-topic", true),
 		partitions:         params.Int("partition-num", 3, 10_000),
+		partitionsAsked:    params.Text("partition-num") != "",
 		replicas:           params.Int("replication-factor", -1, 100),
 		askedRetention:     params.Duration("delete-retention", 0, mostDeleteRetention),
 		prefix:             cmp.Or(params.Text("name-prefix"), defaultPrefix),

@@ -39,7 +39,10 @@ func (w *tableWriter) lookBack(topic *description, ends []int64, entry *topicEnt
 			return err
 		}
 	}
-	if len(found.byForm) > 0 && slices.ContainsFunc(w.dispatchers, func(d dispatcher) bool { return d.Kind != "" }) {
+	if len(found.byForm) == 0 {
+		return nil
+	}
+	if w.hashesAsTiCDC() {
 		if w.eventsOnly || len(r.ends) == 1 {
 			return nil
 		}

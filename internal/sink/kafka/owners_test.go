@@ -169,8 +169,8 @@ func TestATopicForEventsIsRebuiltForCopies(t *testing.T) {
 	endsTurn(t, f.openTables("{table}?", catalog.keep).list(newDefinition(7, "t")))
 	w = f.openTables("{table}?", catalog.keep)
 	must(t, w.list(newDefinition(7, "t")), w.deliver(edit(7, 1, "", "2=c")), w.list(newDefinition(7, "t")))
-	f.expectMessages("t", "INSERT t 1=a", "DELETE t 1=a", "INSERT t 2=c")
-	f.expectMessages("u", "INSERT u 1=b", "DELETE u 1=b")
+	f.expectMessages("t", "INSERT t 1=a", "DELETE t 1=", "INSERT t 2=c")
+	f.expectMessages("u", "INSERT u 1=b", "DELETE u 1=")
 	catalog.expect(t, 7)
 }
 

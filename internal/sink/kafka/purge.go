@@ -143,6 +143,12 @@ func (p *purge) deleteAt(offsets []int64) (failure error) {
 	return failure
 }
 
+// mayBeWithheld reports whether a row may have values that the subscription no longer sends, and that its delete must not repeat.
+// Such rows go at once, except from the topics of an archive or of events.
+func (p *purge) mayBeWithheld(storeKey []byte) bool {
+	return p.part.Scope().Narrowed.Contains(string(storeKey)) || p.part.Skips.Any() || p.register.topics[p.reader.topic.name].EventsBy != 0
+}
+
 // deleteRowOf gives the delete at least the row's own timestamp, or a reader who compares those would ignore it.
 func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 	h := readHeaders(last)
@@ -150,7 +156,11 @@ func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 		return nil // An earlier try had more keys to clear.
 	}
 	ts := max(p.For.BeforeTS, 1) - 1
-	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(last.Value)), last.Value, max(ts, h.version.CommitTS), p.records.now.UnixMilli())
+	written := last.Value
+	if p.mayBeWithheld(h.keyBytes) {
+		written = p.protocol.OnlyKey(last.Key, written)
+	}
+	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(written)), written, max(ts, h.version.CommitTS), p.records.now.UnixMilli())
 	if !ok {
 		return destination.Permanentf("the row at offset %d of partition %d of topic %s cannot be read, and so not deleted; give the sink new topics",
 			last.Offset, partition, p.reader.topic.name)

@@ -252,7 +252,7 @@ func (r *reader) prepareFetch(partition int32, offset int64) (*kmsg.FetchRequest
 
 // fetch asks again for as long as the broker throttles its client, since such an answer has no partition.
 func (r *reader) fetch(leader *kgo.Broker, request *kmsg.FetchRequest) (answer kmsg.FetchResponseTopicPartition, _ error) {
-	for {
+	for began := time.Now(); ; {
 		response, err := request.RequestWith(r.w.ctx, leader)
 		if err != nil {
 			return answer, err
@@ -266,7 +266,12 @@ func (r *reader) fetch(leader *kgo.Broker, request *kmsg.FetchRequest) (answer k
 			return answer, cmp.Or(err, errUnanswered)
 		}
 		throttle := time.Duration(response.ThrottleMillis) * time.Millisecond
-		r.w.part.Report(fmt.Errorf("the brokers' quota keeps the sink from reading topic %s for %s", r.topic.name, throttle))
+		request.Topics[0].Partitions[0].PartitionMaxBytes = 1 // The quota must have room for the whole answer, which is then one batch.
+		err = fmt.Errorf("reading %s within the user's consumer_byte_rate: %w", r.topic.name, kerr.ThrottlingQuotaExceeded)
+		if r.w.retried.note(err); time.Since(began) > r.w.timeout {
+			r.w.part.Report(err)
+			began = time.Now()
+		}
 		if r.postponeDeadline(throttle); !wait.Sleep(r.w.ctx, throttle) {
 			return answer, context.Cause(r.w.ctx)
 		}

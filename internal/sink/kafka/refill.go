@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -17,6 +18,14 @@ func (w *tableWriter) owe(ids []int64) error {
 	w.deadline.Stop() // A slow etcd is no fault of the brokers.
 	defer w.deadline.Reset(w.timeout)
 	return w.part.Secure(w.ctx, row.Ranges(ids))
+}
+
+// findUnfilled returns those of the listed ids that no writer has entered, if the subscription has been let off some rows, as one of events is.
+func (w *tableWriter) findUnfilled(listed []int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(listed), func(id int64) bool {
+		_, entered := w.register.tables[id]
+		return entered || !w.mayLackRows
+	})
 }
 
 // rebuildEventTopics is emptyEventTopics for the topics of the listed ids, and for those that this subscription has left.
@@ -31,30 +40,40 @@ func (w *tableWriter) rebuildEventTopics(listed []int64) error {
 }
 
 // emptyEventTopics empties those of some topics that were written for readers of events, if this sink's readers keep copies.
-// unscanned has the ids whose rows are not sure to follow.
+// An archive's are only filled again. unscanned has the ids whose rows are not sure to follow.
 func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64) error {
 	topics = slices.DeleteFunc(topics, func(topic *description) bool {
 		entry := w.register.topics[topic.name]
-		return w.eventsOnly || w.part.Skips.Any() || entry.EventsBy == 0 || entry.Shape != w.protocol.Shape()
+		return w.eventsOnly || entry.EventsBy == 0 || entry.Shape != w.protocol.Shape()
 	})
 	if err := w.lookFor(topics); err != nil || len(topics) == 0 {
 		return err
 	}
 	topics = slices.DeleteFunc(topics, func(topic *description) bool { return !w.isIntact(topic) })
-	var followed []int64
-	for _, id := range unscanned {
-		if name := w.tables.ByID[id].topic; w.register.topics[name].EventsBy != 0 && w.isIntact(w.topics[name]) {
-			followed = append(followed, id)
+	var refilled []int64
+	for id, t := range w.tables.ByID {
+		if w.register.topics[t.topic].EventsBy == 0 || w.topics[t.topic] == nil || !slices.Contains(topics, w.topics[t.topic]) {
+			continue
 		}
+		_, entered := w.register.tables[id]
+		if _, err := w.nextSpread(w.presentSpread(t, entered), t); err != nil {
+			return err
+		}
+		refilled = append(refilled, id)
 	}
-	if err := w.owe(followed); err != nil {
+	if err := w.checkWritable(refilled); err != nil {
+		return err
+	}
+	if err := w.owe(addressed.Within(refilled, row.Ranges(unscanned))); err != nil {
 		return err
 	}
 	all := w.findBookmark(clearing{Cleared: keys.Share{Ranges: keys.Set{keys.Everything}.Subtract(row.Ranges(w.tables.Strangers()))}, BeforeTS: w.tables.TS + 1})
 	for _, topic := range topics {
 		entry := w.register.topics[topic.name]
-		if err := w.purgeTopic(topic, make([]int64, entry.Partitions), all, nil); err != nil {
-			return err
+		if !w.part.Skips.Any() {
+			if err := w.purgeTopic(topic, make([]int64, entry.Partitions), all, nil); err != nil {
+				return err
+			}
 		}
 		entry.EventsBy = 0
 		w.putTopic(topic.name, entry)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 )
 
 const (
@@ -55,6 +56,10 @@ type topicEntry struct {
 	PlainKeys bool `json:"plain_keys,omitempty"`
 	// EventsBy is the id of the last subscription to write it for readers of events, or 0. It may then hold rows of any id that are gone.
 	EventsBy uint64 `json:"events_by,omitempty,string"`
+	// Skips lists what it goes without, if it is an archive's.
+	Skips string `json:"skips,omitempty"`
+	// Key is the schema of its latest keys, if they are in Avro.
+	Key encoding.KeySchema `json:"key,omitzero"`
 }
 
 type tableEntry struct {

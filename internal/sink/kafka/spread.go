@@ -34,6 +34,10 @@ type spread struct {
 	// Used says that the topic has records of some id that has since been vacated.
 	Used       bool `json:"used,omitempty"`
 	Everywhere bool `json:"everywhere,omitempty"`
+	// Mixed says that a sink of events has hashed the name's records in several ways. For copies that is as bad as Everywhere.
+	Mixed bool `json:"mixed,omitempty"`
+	// Told is nil unless the sink sends DDL messages, and its readers have a table of that name.
+	Told *told `json:"told,omitempty"`
 }
 
 type columnName struct {
@@ -121,11 +125,14 @@ func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 	if err := w.checkHashed(former, t); err != nil {
 		return former, err
 	}
-	if w.eventsOnly && t.partitioning.Kind != "" {
-		former.Used = false // Its next rows may go anywhere.
-	}
 	next := former.after(t, topic.ID, func() string { return t.keyForm(w.protocolOf(topic)) })
-	if former.Everywhere {
+	mixed := next.Everywhere || former.Mixed && former.TopicID == topic.ID
+	if w.eventsOnly && next.Everywhere { // Its next rows may go anywhere.
+		next = newSpread(t, topic.ID)
+	}
+	next.Told, next.Mixed, next.Everywhere = former.Told, mixed && w.eventsOnly, mixed && !w.eventsOnly
+	// An earlier release stored Everywhere for events too, and nobody had asked for it.
+	if former.Everywhere && topic.EventsBy == 0 {
 		return next, nil
 	}
 	return next, w.checkSpread(t.FullName(), next, topic)
@@ -180,14 +187,21 @@ func (w *tableWriter) findRekeyed(ids, defined []int64) map[int64]error {
 	return stops
 }
 
-// enterSpread is told whether the table's present ids may have records.
-func (w *tableWriter) enterSpread(t *table, entered bool) error {
-	former := w.register.spreads[t.FullName()]
-	if _, _, found := former.find(t); entered && !found {
-		former.Used = true
+// presentSpread is told whether the table's present ids may have records.
+func (w *tableWriter) presentSpread(t *table, entered bool) spread {
+	s := w.register.spreads[t.FullName()]
+	if _, _, found := s.find(t); entered && !found {
+		s.Used = true
 	}
+	return s
+}
+
+func (w *tableWriter) enterSpread(t *table, entered bool) error {
+	former := w.presentSpread(t, entered)
 	next, err := w.nextSpread(former, t)
-	if err == nil && (next.Format == 0 || !next.By.equal(former.By) || next.TableID != former.TableID || next.Everywhere != former.Everywhere || !slices.Equal(next.Columns, former.Columns)) {
+	same := next.By.equal(former.By) && next.TableID == former.TableID && slices.Equal(next.Columns, former.Columns) &&
+		next.Everywhere == former.Everywhere && next.Mixed == former.Mixed
+	if err == nil && (next.Format == 0 || !same) {
 		w.putSpread(t.FullName(), next)
 	}
 	return err

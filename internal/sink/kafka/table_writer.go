@@ -64,6 +64,10 @@ func newTableWriter(of *writer) *tableWriter {
 }
 
 func (w *tableWriter) newTable(described *addressed.Table) (*table, error) {
+	// A name keeps the key with which its records began. The pullers work out what copies are owed by the first.
+	if w.eventsOnly && w.register.spreads[described.FullName()].Address != described.Address {
+		described = addressed.Describe(withTiCDCsKey(described.Table))
+	}
 	t := &table{Table: described, topic: w.topicOf(described.Table), partitioning: w.dispatcherOf(described.Table).partitioning}
 	t.hashed, t.lacked = t.partitioning.places(t.Table.Table)
 	if t.Wanders && w.part.Count > 1 {
@@ -84,10 +88,20 @@ func (w *tableWriter) topicOf(table *fairfeedv1.Table) string {
 // compile comes before a table's first row.
 func (w *tableWriter) compile(t *table) error {
 	encoder := w.protocolOf(w.register.topics[t.topic]).Table(t.Table.Table)
-	if err := w.registry.Register(w.ctx, w.env, t.topic, encoder); err != nil {
+	key, err := w.registry.Register(w.ctx, w.env, t.topic, encoder)
+	if err != nil {
 		return err
 	}
 	w.deadline.Reset(w.timeout)
+	switch entry, entered := w.register.topics[t.topic]; {
+	case !entered || entry.Key == key || w.topics[t.topic] == nil || !w.isIntact(w.topics[t.topic]):
+	case entry.Key.Digest == key.Digest:
+		return destination.Permanentf("the keys in topic %s begin with the schema id %d, and the registry now has that schema as %d, so no reader could "+
+			"take them all; put back the former registry, import its ids into this one, or give the sink new topics", t.topic, entry.Key.ID, key.ID)
+	case w.part.Number == 0:
+		entry.Key = key
+		w.putTopic(t.topic, entry)
+	}
 	t.encoder = encoder
 	return nil
 }
@@ -111,7 +125,7 @@ func (w *tableWriter) write(c *change.Change) error {
 	if previous, err = w.asReadersHaveIt(t, c, previous, values); err != nil {
 		return err
 	}
-	if reason := t.encoder.CheckKey(values); reason != nil {
+	if reason := t.encoder.Check(values); reason != nil {
 		return w.refuseRow(t, c, previous, values, reason)
 	}
 	if reason := t.encoder.CheckKey(previous); reason != nil {

@@ -3,7 +3,8 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
@@ -11,6 +12,7 @@ import (
 
 // Statements returns the DDLs that take a plain copy through one commit, for readers who keep their own.
 // The store has only definitions, so these are not the statements that were typed. They show no column that is withheld.
+// The copy's rows stay if a change has OldRows. A column keeps its values if it keeps its id.
 func Statements(d Dialect, changes []*fairfeedv1.TableChange) (all []encoding.DDL) {
 	add := func(kind string, before, after *fairfeedv1.Table, statements ...string) {
 		for _, sql := range statements {
@@ -37,12 +39,13 @@ func Statements(d Dialect, changes []*fairfeedv1.TableChange) (all []encoding.DD
 		if c.Before == nil {
 			add(encoding.Create, nil, c.After, d.Create(after)...)
 		}
-		if c.Before != nil && c.Emptied && !c.OldRows && (!c.Snapshot || c.Replaced || c.Before.Id != c.After.Id) {
+		if c.Before != nil && c.Emptied && !c.OldRows {
 			add(encoding.Truncate, c.After, c.After, d.Truncate(after))
 		}
 		if c.Before != nil {
-			diff := compareConverted(translate(d, c.Before, ""), after, c.Emptied && !c.Overwritten)
-			add(kindOf(diff), c.After, c.After, d.Alter(diff)...)
+			for _, diff := range alterations(d, c) {
+				add(kindOf(diff), c.After, c.After, d.Alter(diff)...)
+			}
 		}
 		add(encoding.Alter, c.After, c.After, repartition(d, after, c)...)
 	}
@@ -66,30 +69,25 @@ func orderRenames(d Dialect, left []*fairfeedv1.TableChange) (steps []*fairfeedv
 	return steps
 }
 
-// compareConverted keeps a column whose values were converted, though it has another id. If it has another name too, it has the same place.
-func compareConverted(before, after *Table, rewritten bool) Diff {
-	for place := range after.Columns {
-		c := &after.Columns[place]
-		former := slices.IndexFunc(before.Columns, func(old Column) bool { return strings.EqualFold(old.Name, c.Name) })
-		if former < 0 && len(before.Columns) == len(after.Columns) {
-			former = place
+// alterations returns the diffs from one definition to the other, by the columns' ids. A new column
+// whose default is not the value that it has in the present rows, such as the time, gets that value first.
+func alterations(d Dialect, c *fairfeedv1.TableChange) (diffs []Diff) {
+	filled := proto.CloneOf(c.After)
+	for _, column := range filled.Columns {
+		isNew := !slices.ContainsFunc(c.Before.Columns, func(old *fairfeedv1.Column) bool { return old.Id == column.Id })
+		if isNew && column.OriginalDefault != nil && (column.DefaultValue != nil || column.DefaultExpression != "") {
+			column.DefaultValue, column.DefaultExpression = column.OriginalDefault, ""
 		}
-		if !rewritten || former < 0 || before.has(c.ID) || after.has(before.Columns[former].ID) {
-			continue
-		}
-		for _, index := range after.Indexes {
-			for i, part := range index.Parts {
-				if part.Column == c.ID {
-					index.Parts[i].Column = before.Columns[former].ID
-				}
-			}
-		}
-		c.ID = before.Columns[former].ID
 	}
-	before.Name = after.Name
-	diff := compare(before, after, false)
-	diff.Empty = true // This spares the statement the checks that a replica makes of its rows.
-	return diff
+	before := translate(d, c.Before, "")
+	for _, definition := range []*fairfeedv1.Table{filled, c.After} {
+		after := translate(d, definition, "")
+		before.Name = after.Name
+		diff := compare(before, after, false)
+		diff.Empty = true // This spares the statement the checks that a replica makes of its rows.
+		diffs, before = append(diffs, diff), after
+	}
+	return diffs
 }
 
 func kindOf(diff Diff) string {

@@ -30,7 +30,9 @@ type Definition struct {
 	keysUnknown bool
 	// indexIDs is the public indexes, and addingIDs the partitions that a DDL is still filling.
 	indexIDs, globalIndexIDs, addingIDs []int64
-	mode                                int
+	// converting has the columns that a DDL is still filling from others.
+	converting []conversion
+	mode       int
 	// updateTS is the start of the DDL's transaction that made it. writeTS is that of the one that stored it, or 0 if a scan found it.
 	updateTS, writeTS uint64
 	// importing is the prefixes that imports are filling, in order. importer names one of those.
@@ -43,7 +45,8 @@ type Definition struct {
 // sameKeys reports whether the two are alike in all that their Table leaves out.
 func (d *Definition) sameKeys(other *Definition) bool {
 	return slices.Equal(d.indexIDs, other.indexIDs) && slices.Equal(d.globalIndexIDs, other.globalIndexIDs) &&
-		slices.Equal(d.addingIDs, other.addingIDs) && slices.Equal(d.importing, other.importing) && d.importer == other.importer
+		slices.Equal(d.addingIDs, other.addingIDs) && slices.Equal(d.converting, other.converting) &&
+		slices.Equal(d.importing, other.importing) && d.importer == other.importer
 }
 
 // Change is what a commit did to one table. One of the two may be nil.

@@ -69,6 +69,10 @@ type storedColumn struct {
 	GeneratedStored  bool      `json:"generated_stored"`
 	Comment          string    `json:"comment"`
 	Version          int       `json:"version"`
+	// Changing is set while a DDL fills the column by converting another.
+	Changing *struct {
+		SourceOffset int `json:"relative_col_offset"`
+	} `json:"change_state_info"`
 }
 
 type storedIndex struct {

@@ -91,6 +91,14 @@ func (t *storedTable) define(table *fairfeedv1.Table) *Definition {
 			d.globalIndexIDs = append(d.globalIndexIDs, index.ID)
 		}
 	}
+	for _, c := range t.Columns {
+		if c.Changing == nil || c.State == public {
+			continue
+		}
+		if at := slices.IndexFunc(t.Columns, func(source storedColumn) bool { return source.Offset == c.Changing.SourceOffset }); at >= 0 {
+			d.converting = append(d.converting, conversion{from: t.Columns[at].ID, to: c.ID})
+		}
+	}
 	if d.mode, d.updateTS = t.Mode, t.UpdateTS; t.Partition != nil {
 		for _, partition := range t.Partition.Adding {
 			d.addingIDs = append(d.addingIDs, partition.ID)

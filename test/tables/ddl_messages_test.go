@@ -1,0 +1,226 @@
+package tables
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	driver "github.com/go-sql-driver/mysql"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+)
+
+var ddls = flag.Int("ddls", 24, "random ones whose messages a MySQL runs")
+
+// messageReader is a MySQL that runs a topic's DDL messages and applies its rows.
+type messageReader struct {
+	*session
+	source *session
+	client *kgo.Client
+	ran    map[string]bool
+	// kinds counts the messages by their types.
+	kinds map[string]int
+}
+
+// newMessageReader creates a subscription of a new database, which always has a table so that its topic gets watermarks.
+func (k topics) newMessageReader(t *testing.T, target *database, name, params string, flags ...string) *messageReader {
+	s := k.createDatabase(t, name)
+	r := &messageReader{session: k.newReplica(s, target, name).session, source: s, ran: map[string]bool{}, kinds: map[string]int{}}
+	r.run(fmt.Sprintf("SET sql_mode = '', time_zone = '+00:00'; CREATE DATABASE %s; USE %[1]s", name))
+	k.create(s, name, "all?ddl=true&watermarks=true&partition-num=1&write-timeout=20s&"+params, flags...)
+	r.client = must(kgo.NewClient(kgo.SeedBrokers(k.addresses), kgo.ConsumeTopics(name+".all"), kgo.FetchIsolationLevel(kgo.ReadCommitted())))
+	t.Cleanup(r.client.Close)
+	s.run("SET sql_mode = '', time_zone = '+00:00'; CREATE TABLE anchor (id INT PRIMARY KEY)")
+	return r
+}
+
+// follow reads up to a watermark that has all that the source has committed.
+func (r *messageReader) follow(k topics) {
+	r.t.Helper()
+	ts := r.source.landed()
+	for watermark := uint64(0); watermark < ts && !r.t.Failed(); {
+		k.mustNotHaveStopped(r.t, r.source.database)
+		for record := range pollBriefly(r.t, r.client).RecordsAll() {
+			var m struct {
+				canalMessage
+				SQL  string
+				Old  []map[string]*string
+				TiDB struct{ WatermarkTS uint64 } `json:"_tidb"`
+			}
+			check(r.t, json.Unmarshal(record.Value, &m))
+			r.kinds[m.Type]++
+			switch watermark = max(watermark, m.TiDB.WatermarkTS); {
+			case m.SQL != "" && !r.ran[string(record.Key)]:
+				r.t.Log("  ", m.SQL)
+				r.ran[string(record.Key)] = true
+				r.run(m.SQL)
+			case m.Type == "INSERT":
+				r.run(m.insert())
+			case m.Type == "UPDATE":
+				r.run(m.delete(m.Old[0]) + "; " + m.insert())
+			case m.Type == "DELETE":
+				r.run(m.delete(m.Data[0]))
+			}
+		}
+	}
+}
+
+func (r *messageReader) mustEqual(k topics) {
+	r.t.Helper()
+	r.follow(k)
+	compareLines(r.t, "the reader", r.canalRows(), r.source.canalRows())
+}
+
+func (m canalMessage) insert() string {
+	var cells []string
+	for name, value := range m.Data[0] {
+		cells = append(cells, quote(name)+" = "+m.literal(name, value))
+	}
+	return fmt.Sprintf("REPLACE %s SET %s", quote(m.Table), strings.Join(cells, ", "))
+}
+
+func (m canalMessage) delete(row map[string]*string) string {
+	var conditions []string
+	for name, value := range row {
+		if m.PKNames != nil && !slices.Contains(m.PKNames, name) {
+			continue
+		}
+		column := quote(name)
+		switch kind := m.MySQLType[name]; {
+		case kind == "enum" || kind == "set":
+			column += " + 0"
+		case strings.HasSuffix(kind, "char") || strings.HasSuffix(kind, "text"):
+			column = "CONVERT(" + column + " USING utf8mb4) COLLATE utf8mb4_0900_bin"
+		}
+		conditions = append(conditions, column+" <=> "+m.literal(name, value))
+	}
+	return fmt.Sprintf("DELETE FROM %s WHERE %s LIMIT 1", quote(m.Table), strings.Join(conditions, " AND "))
+}
+
+func (m canalMessage) literal(name string, value *string) string {
+	kind, _, _ := strings.Cut(m.MySQLType[name], " ")
+	switch {
+	case value == nil:
+		return "NULL"
+	case kind == "float":
+		return "CAST(" + *value + " AS FLOAT)"
+	case kind == "json":
+		return "CAST(_utf8mb4 X'" + hex.EncodeToString([]byte(*value)) + "' AS JSON)"
+	case strings.HasSuffix(kind, "int") || slices.Contains([]string{"bit", "enum", "set", "year", "decimal", "double"}, kind):
+		return *value
+	case strings.HasSuffix(kind, "blob") || strings.HasSuffix(kind, "binary"):
+		var data []byte
+		for _, character := range *value {
+			data = append(data, byte(character))
+		}
+		return "X'" + hex.EncodeToString(data) + "'"
+	}
+	return "_utf8mb4 X'" + hex.EncodeToString([]byte(*value)) + "'"
+}
+
+func pollBriefly(t *testing.T, client *kgo.Client) kgo.Fetches {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	return client.PollFetches(ctx)
+}
+
+func (l *lab) mustNotHaveStopped(t *testing.T, name string) {
+	t.Helper()
+	for _, part := range must(l.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})).Parts {
+		if part.Sink.GetState() == fairfeedv1.SinkStatus_STOPPED {
+			t.Fatalf("%s has stopped: %s", name, part.Sink.LastError)
+		}
+	}
+}
+
+func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
+	t.Parallel()
+	const readers = 8
+	k, target := startTopics(t), startDatabase(t, mySQL)
+	var playing errgroup.Group
+	play := func(name string, test func(*testing.T, string)) {
+		playing.Go(func() error {
+			t.Run(name, func(t *testing.T) { test(t, name) })
+			return nil
+		})
+	}
+	for i := range readers {
+		kind := []string{"events", "events", "events", "copies"}[i%4]
+		play(fmt.Sprint(kind, i), func(t *testing.T, name string) {
+			k.newMessageReader(t, target, name, "readers="+kind).playRandomly(k, rand.New(rand.NewPCG(*seed, uint64(i))), *ddls/readers)
+		})
+	}
+	play("chosen", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "readers=events&time-zone=Asia/Shanghai", "--table '!chosen._*'")
+		r.run("SET time_zone = '+08:00'")
+		r.source.run(`SET time_zone = '+08:00'; CREATE TABLE t (id INT PRIMARY KEY, weight INT, zip INT); INSERT t VALUES (1, 750, 12345), (11, 1, 2);
+			ALTER TABLE t CHANGE zip code VARCHAR(9) AFTER id; ALTER TABLE t ADD noon TIMESTAMP DEFAULT '2020-02-03 12:00:00', ADD made DATETIME(6) DEFAULT NOW(6);
+			ALTER TABLE t PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN (9), PARTITION q VALUES LESS THAN (99))`)
+		if r.mustEqual(k); r.kinds["INSERT"] != 2 {
+			t.Errorf("rows that the messages could make have come again: %v", r.kinds)
+		}
+		for _, step := range []string{
+			"ALTER TABLE t DROP weight, ADD refund INT DEFAULT 0",
+			"ALTER TABLE t DROP code, ADD code INT",
+			"ALTER TABLE t TRUNCATE PARTITION p",
+			"CREATE TABLE _t_gho LIKE t; INSERT _t_gho SELECT * FROM t; RENAME TABLE t TO _t_del, _t_gho TO t; DROP TABLE _t_del",
+			"CREATE TABLE u LIKE t; ALTER TABLE u REMOVE PARTITIONING; INSERT u (id) VALUES (12); ALTER TABLE t EXCHANGE PARTITION q WITH TABLE u",
+			"ALTER TABLE t TRUNCATE PARTITION ALL",
+		} {
+			t.Log(step)
+			r.source.run(step)
+			r.mustEqual(k)
+		}
+		k.expect(t, "fairfeed subscription update chosen --route chosen.u=chosen.sales")
+		r.source.run("INSERT u (id) VALUES (13)")
+		if r.follow(k); fmt.Sprint(r.query("SELECT id FROM sales")) != "[[11] [13]]" {
+			t.Errorf("under its new route the table has %v", r.query("SELECT id FROM sales"))
+		}
+	})
+	play("archive", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete,truncate,drop")
+		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY LIST (id) (PARTITION p VALUES IN (1), PARTITION q VALUES IN (2)); INSERT t VALUES (1);
+			ALTER TABLE t DROP PARTITION p; ALTER TABLE t ADD PARTITION (PARTITION s VALUES IN (3)); INSERT t VALUES (3); DROP TABLE t;
+			CREATE TABLE t (n INT, id INT PRIMARY KEY); INSERT t VALUES (4, 4);
+			CREATE TABLE u LIKE t; CREATE TABLE v LIKE t; DROP TABLE u; RENAME TABLE v TO u; INSERT u VALUES (5, 5)`)
+		r.follow(k)
+		if got := fmt.Sprint(r.query("SELECT id FROM t UNION ALL SELECT id FROM u")); got != "[[1] [3] [4] [5]]" {
+			t.Errorf("the reader has %s", got)
+		}
+	})
+	check(t, playing.Wait())
+}
+
+// playRandomly compares the reader with its source after each of so many DDLs that MySQL takes.
+func (r *messageReader) playRandomly(k topics, random *rand.Rand, count int) {
+	s, t, elsewhere := r.source, r.t, r.source.database+"_elsewhere"
+	s.run("CREATE DATABASE " + elsewhere + "; CREATE TABLE t (id INT PRIMARY KEY, a INT) SELECT 1 AS id, 2 AS a; CREATE TABLE u SELECT * FROM t")
+	try := func(pattern string) bool {
+		statement := strings.ReplaceAll(expand(pattern, random), "elsewhere", elsewhere)
+		_, err := s.conn.ExecContext(t.Context(), statement)
+		if err != nil && !errors.As(err, new(*driver.MySQLError)) {
+			t.Fatal(err)
+		} else if err == nil {
+			t.Log(statement)
+		}
+		return err == nil
+	}
+	kinds := []string{"{create}", "{define}", "ALTER TABLE {table} {alter}", "ALTER TABLE {table} {alter}, {alter}", "ALTER TABLE {table} {partition}"}
+	for played := 0; played < count && !t.Failed(); {
+		if try("{write}"); try(kinds[random.IntN(len(kinds))]) {
+			played++
+			r.mustEqual(k)
+		}
+	}
+	t.Logf("the messages were %v", r.kinds)
+}
