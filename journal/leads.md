@@ -113,7 +113,6 @@ Restores, imports and holds:
 Sinks:
 
 - If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
-- A `delete.retention.ms` that is lowered under a running Kafka sink is not noticed. The manual promises that check only when a sink begins, and no stop would keep the brokers from dropping the tombstones that are there.
 - Seen once: a file sink's late uploads stay unlisted.
 - Seen: 150 `CREATE TABLE`s took a replica 7.7 s, against 2.1 s on `f4bab5e9`. That was one run each, on busy cores, and with the [trace views](bugs/restore-and-seek-leave-dropped-table.md) that have since been undone.
 - The name of a partial index's condition was not checked against TiDB.

@@ -50,6 +50,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
+### Kafka
+
+- [A loss of records goes unnoticed in partitions that were written long ago](older-partitions-go-back-unnoticed.md)
+- [An update of a hashed column is a delete and an insert in two partitions](hashed-column-update-spans-partitions.md)
+- [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md)
+
 ### PostgreSQL, files and their readers
 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
@@ -507,6 +513,30 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Kafka and webhooks
 
 - [Dead letters go to one machine's own disk if its mount is missing](dead-letters-below-a-missing-mount.md)
+- [The command that withheld values published them once more in Kafka](deletes-repeat-withheld-values.md)
+- [Kafka got substitutes for invalid dates and text with no question](kafka-invents-values.md)
+- [`partition-num` did not limit an existing topic's partitions, as it does in TiCDC](partition-num-moves-rows.md)
+- [A table with two unique keys had another key than in TiCDC](other-key-than-ticdc.md)
+- [A schema that the registry refused was found after the rows were deleted](refused-schema-after-clear.md)
+- [Two topics shared their subjects in Avro](two-topics-share-a-subject.md)
+- [A registry that limits its rate stalled the sink for good](limited-registry-never-catches-up.md)
+- [Another schema registry split a topic's keys](other-registry-splits-keys.md)
+- [Tables of events stayed empty as copies](events-become-unfilled-copies.md)
+- [A topic of events that was hashed in two ways went on to serve copies](events-hashed-two-ways.md)
+- [A new route had no DDL message](new-route-has-no-ddl.md)
+- [An archive's DDL messages failed in MySQL](archive-ddl-fails-in-mysql.md)
+- [A DDL message had a TIMESTAMP's default in UTC](ddl-default-ignores-time-zone.md)
+- [A truncated partition had no message](truncated-partition-has-no-ddl.md)
+- [A DDL message filled a new column from a dropped one](ddl-guesses-columns-by-place.md)
+- [A swap reached readers of DDL messages as a drop, and no rows followed](swap-announces-a-drop.md)
+- [A retention that was lowered under a running sink hid deletes](lowered-retention-hides-deletes.md)
+- [A partition that was added to a table's topic got no watermarks](added-partitions-get-no-watermarks.md)
+- [With the listed rights, no topic could be made at brokers that bound compaction's lag](topic-not-made-without-describe-configs.md)
+- [A late request could end the next Kafka transaction](late-end-of-transaction.md)
+- [A throttled fetch passed for an empty partition](throttled-fetch-passes-for-empty.md)
+- [A broker that was cut off hid rows from a purge](cut-off-broker-hides-rows.md)
+- [After a partition began again, its rows outlived a TRUNCATE](emptied-partition-escapes-purge.md)
+- [Kafka was restored, and the sink wrote watermarks over the gap](restored-kafka-goes-unnoticed.md)
 - [A DDL repeats old rows to readers of events, if the sink has several parts](moved-rows-repeat-for-events.md)
 - [A table's topic did not tell of a skipped row](table-topics-hide-skipped-rows.md)
 - [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)

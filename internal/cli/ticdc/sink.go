@@ -151,7 +151,9 @@ func (t *translation) translateKafka(rest string) string {
 	}
 	t.addSecret(&q, "sasl-password", t.take("sasl-password"), "the password")
 	t.addSecret(&q, "sasl-oauth-client-secret", t.take("sasl-oauth-client-secret"), "the client's secret, decoded from base64,")
-	t.addTLS(&q, "")
+	if t.addTLS(&q, ""); t.Readers != "copies" {
+		q.add("substitute", "true") // TiCDC refuses no date and no text.
+	}
 	t.translateSelectors()
 	if t.rules.Routes != nil {
 		t.refuse("target-schema and target-table: in Kafka, TiCDC chooses topics and partitions by a table's own name, and fairfeed by its new one")
@@ -181,6 +183,9 @@ func (t *translation) addProtocol(q *query) {
 		q.add("debezium-decimal-handling-mode", lossy("double"))
 		q.add("debezium-bigint-unsigned-handling-mode", lossy("long"))
 		t.note("Only TiCDC's new architecture sends DDLs and watermarks in Debezium. If yours does, add ddl=true; if not, remove any enable-tidb-extension.")
+		if t.TimeZone != "" {
+			t.note("With Debezium a TIMESTAMP is hashed in UTC. If a dispatcher hashes one, let readers finish TiCDC's records first, since its rows change partition.")
+		}
 		return
 	default:
 		t.refuse("protocol: fairfeed writes canal-json, avro and debezium")

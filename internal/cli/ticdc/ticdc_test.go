@@ -24,7 +24,7 @@ func TestChangefeedsAreTranslated(t *testing.T) {
 			ignore-update-new-value-expr = "n LIKE 'x%'"
 			ignore-delete-value-expr = "n LIKE 'x%'"`, "[] [a.t: (n LIKE 'x%') IS NOT TRUE] []"},
 		{"kafka://a:1,b:2/t?kafka-version=2.4.0&required-acks=1", "case-sensitive = false\n[sink]\nprotocol = 'canal-json'\n[consistent]\nlevel = 'none'\nmax-log-size = 64",
-			"kafka://a:1,b:2/t?protocol=canal-json&ddl=true&time-zone=Asia/Shanghai&readers=events&partition=table"},
+			"kafka://a:1,b:2/t?protocol=canal-json&ddl=true&time-zone=Asia/Shanghai&readers=events&partition=table&substitute=true"},
 		{canal + "&partition-num=2", "[sink.kafka-config]\npartition-num = 9\nmax-message-bytes = 1_048_576", "partition-num=2&max-message-bytes=1048576"},
 		{canal, "[sink]\ndispatchers = [{matcher = ['a.*', '!a.b'], dispatcher = 'index-value', index = 'u'}, {matcher = ['*.*'], topic = '{table}'}, {matcher = ['c.*']}]",
 			"kafka://k/{table}?protocol=canal-json&ddl=true&time-zone=Asia/Shanghai&readers=events&matcher.1=a.*&matcher.1=!a.b&topic.1=t&partition.1=index-value&index.1=u&partition=table"},

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
@@ -190,4 +192,18 @@ func TestATopicIsMadeUnderABoundThatTheUserMayNotRead(t *testing.T) {
 		return nil
 	})
 	must(t, deliver(f.begin(debezium, 8), "k=1"))
+}
+
+func TestEveryPartitionsEndOutlastsAProcess(t *testing.T) {
+	former, next := &writer{kafka: new(kafka), part: sinktest.Part(1)}, ends{}
+	for key := range uint64(storedEnds + 1) {
+		former.ends.raise(key, 1)
+	}
+	var forgotten error
+	if next.load(former.Ends()); len(next.byKey) < storedEnds {
+		t.Errorf("only %d ends were stored", len(next.byKey))
+	} else if len(next.byKey) == storedEnds {
+		forgotten = errors.New("the partition that was written first could lose its records unnoticed")
+	}
+	testtool.KnownIssue(t, "older-partitions-go-back-unnoticed", forgotten)
 }

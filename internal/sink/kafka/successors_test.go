@@ -30,7 +30,7 @@ func TestAnothersTopicForEventsIsLeftAloneUntilItGetsATable(t *testing.T) {
 	must(t, w.list(newDefinition(7, "t")))
 	f.expectMessages("u", "INSERT u 1=b")
 	must(t, w.replace(nil, newDefinition(8, "u")), w.deliver(edit(8, 1, "", "2=c")), w.list(newDefinition(7, "t"), newDefinition(8, "u")))
-	f.expectMessages("u", "INSERT u 1=b", "DELETE u 1=b", "INSERT u 2=c")
+	f.expectMessages("u", "INSERT u 1=b", "DELETE u 1=", "INSERT u 2=c")
 	catalog.expect(t)
 	sinktest.Stops(t, w.replace(nil, newDefinition(11, "clicks")), "retention has dropped records from topic "+f.prefix+"clicks")
 }

@@ -1,0 +1,29 @@
+# DDL messages that leave their readers right
+
+`from-ticdc` writes `ddl=true&readers=events`. Readers of events get no row twice, so nothing mended a wrong message, and six finds followed.
+The rule now: **a message takes rows away only if they are gone or come again, and finds a column by its id.**
+
+## Which column became which
+
+TiDB gives a converted column a new id, so `DROP a, ADD b` and `CHANGE a b BIGINT` have the same two definitions.
+
+| Option | Result |
+|---|---|
+| By place | What there was. It filled a refund from a weight |
+| By name | Right for TiDB, which refuses `DROP a, ADD a`, but still a guess, and no help for a rename |
+| Send the rows again at every conversion | Always right. But a plain `MODIFY` would give TiCDC's former readers a whole table as inserts |
+| By the DDL's own steps | Chosen. While TiDB fills the new column, `change_state_info` names its source |
+
+The first guess was that the store has only the two ends of a DDL. The steps were there all along, and were thrown away as having no public change.
+If a column goes and another comes, and the steps do not pair them, the table is emptied and its rows come again. So it is for a conversion to or from `TIMESTAMP`, which depends on a session's zone, and for rows that arrive from another table.
+
+## What readers have
+
+Routes, rules and seeks change a table with no schema change, and an archive's readers have tables that the source lacks. So the register has the definition that was last announced under each name.
+A list never changes partitions, since the rows that a reader has need not fit. One case has no right message, and stops: a sink of events that skips drops and not truncations, when a partition is truncated after another was dropped.
+
+## The oracle
+
+`TestAReaderWhoRunsTheMessagesHasTheSourcesRows` has a MySQL run the messages and apply the rows from Apache's broker. It compares every table with the source's at the first watermark after each DDL.
+Six readers are of events, and two of copies. CI plays 24 random DDLs, and `-ddls` more.
+
