@@ -6,6 +6,6 @@
 
 **Cause** The sink took the first unique key, and TiCDC takes the one with the fewest columns.
 
-**Fix** A sink of events does as TiCDC does, for each name that has no records under the first key. Copies keep the first, by which the pullers work out what they are owed. They never go on from TiCDC's checkpoint.
+**Fix** A sink of events with TiCDC's hashes does as TiCDC does, for each name that has no records under the first key. Copies keep the first, by which the pullers work out what they are owed. They never go on from TiCDC's checkpoint.
 
 **Test** `TestTiCDCsPartitionsAndKeysAreKept`.

@@ -65,7 +65,7 @@ func newTableWriter(of *writer) *tableWriter {
 
 func (w *tableWriter) newTable(described *addressed.Table) (*table, error) {
 	// A name keeps the key with which its records began. The pullers work out what copies are owed by the first.
-	if w.eventsOnly && w.register.spreads[described.FullName()].Address != described.Address {
+	if w.eventsOnly && w.dispatcherOf(described.Table).Kind != "" && w.register.spreads[described.FullName()].Address != described.Address {
 		described = addressed.Describe(withTiCDCsKey(described.Table))
 	}
 	t := &table{Table: described, topic: w.topicOf(described.Table), partitioning: w.dispatcherOf(described.Table).partitioning}
