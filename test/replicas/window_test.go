@@ -148,9 +148,11 @@ var windowCases = map[string]func(*replica){
 		r.load([]table{t})
 		overExpression := t.indexed("id")
 		overExpression.Indexes[1].Parts[0] = &fairfeedv1.Index_Part{Expression: "`n` + 1"}
-		for _, next := range []table{t.indexed("v"), overExpression} {
-			if w := r.running(); w.Passes(ddl(20, t, next).changes) {
-				r.Errorf("the index %v runs ahead", next.Indexes[1])
+		w := r.running()
+		sinktest.Must(r, r.goOn(w, at(19)))
+		for next, want := range map[table]bool{t.indexed("n"): true, t.indexed("v"): false, overExpression: false} {
+			if passes := w.Passes(ddl(20, t, next).changes); passes != want {
+				r.Errorf("the index %v runs ahead: %v", next.Indexes[1], passes)
 			}
 		}
 	},
