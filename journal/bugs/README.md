@@ -986,6 +986,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Replicas
 
+- [DDLs that a replica took as one stopped it](merged-ddls-stop-a-replica.md)
+- [A replica that became an archive never got its watermark back](new-archive-keeps-audit-findings.md)
+- [An archive stopped at a kept row's prefix, or at an adopted unique key](archive-stops-at-a-prefix-key.md)
 - [`adopt=true` took an archive's kept table, and another store's paused one](adoption-takes-a-living-table.md)
 - [A replica forgot a rescan that it had failed to ask for](replica-forgets-its-rescan.md)
 - [Widening a column changed the virtual columns that read it](widening-changes-virtual-values.md)

@@ -8,6 +8,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -208,6 +209,36 @@ var archiveCases = map[string]func(*replica){
 		next.deliver(ddl(21, t, t.renamed("old")))
 		r.expect("SELECT * FROM @.old", "3:30")
 		r.expectAside("id, n", "1:4711 2:20")
+	},
+
+	"a later row replaces the kept one whose prefix it shares in the key": func(r *replica) {
+		r.needMySQL()
+		t := r.table(1, "t", 1, text("s", "utf8mb4_bin"), number("n")).edit(func(t *fairfeedv1.Table) { t.Indexes[0].Parts[0].PrefixLength = 2 })
+		r.part.Skips.Delete = true
+		r.load([]table{t}, t.put("abc", 1), t.put("xyz", 2))
+		r.deliver(at(20, t.put("abd", 3)))
+		r.expectWhole("abd:3 xyz:2")
+	},
+
+	"an adopted table loses the unique keys that a kept row could break": func(r *replica) {
+		t := r.plain(1, "t").unique(0, "n").edit(func(t *fairfeedv1.Table) { t.Indexes[1].Unique = false }) // So the driver has it.
+		r.exec(plainTable + "; ALTER TABLE @.t ADD CONSTRAINT u UNIQUE (n); INSERT INTO @.t VALUES (1, 7)")
+		r.part.Skips.Delete = true
+		r.takeOver(t)
+		r.deliver(at(20, t.put(2, 7)))
+		r.expectWhole("1:7 2:7")
+	},
+
+	"a rescan ends the differences that the audit had found before it became one": func(r *replica) {
+		t := r.plain(1, "t")
+		a := r.audit(t, t.put(1, 1))
+		r.exec("INSERT INTO @.t VALUES (2, 2)")
+		a.until("the alarm", func(p destination.Proof) bool { return strings.Contains(p.Lacks, "by 1 extra row;") })
+		a.stop()
+		r.part.Skips.Delete = true
+		r.expectRescan(at(a.now()), 1)
+		r.deliver(scan(a.now(), r.tables, t.put(1, 1)))
+		r.expectWhole("1:1 2:2")
 	},
 
 	"its progress says that it is one": func(r *replica) {

@@ -157,6 +157,23 @@ var windowCases = map[string]func(*replica){
 		}
 	},
 
+	"a table that was prepared for its CREATE gets a column of the same window": func(r *replica) {
+		t := r.plain(1, "t")
+		r.load([]table{r.plain(2, "other")})
+		r.exec(plainTable)
+		r.deliver(joined(ddl(20, table{}, t), ddl(21, t, t.with(number("m"))), at(22, t.with(number("m")).put(1, 2, 3))))
+		r.expectWhole("1:2:3")
+	},
+
+	"a takeover passes a column that is dropped and added again": func(r *replica) {
+		t, narrow := r.plain(1, "t"), r.table(1, "t", 1, number("id"))
+		again := t.edit(func(t *fairfeedv1.Table) { t.Columns[1].Id = 3 })
+		r.exec(plainTable + "; INSERT INTO @.t VALUES (1, 7)")
+		r.takeOver(t)
+		r.deliver(at(11), ddl(12, t, narrow), ddl(13, narrow, again), at(20, again.put(2, 2)))
+		r.expectWhole("1: 2:2")
+	},
+
 	"an update that frees no unique value keeps a reader's column": func(r *replica) {
 		t := r.table(1, "t", 1, number("id"), text("s", "utf8mb4_bin"), number("n")).unique(3, "s")
 		r.load([]table{t}, t.put(1, "a", 1), t.put(2, "b", 1))

@@ -114,10 +114,14 @@ func (w *writer) acquire(source *fairfeedv1.Table) error {
 	switch {
 	case err != nil:
 		return err
-	case o.table == nil:
-		return w.adopt(source, filled)
+	case o.table != nil:
+		return w.inherit(o, source, filled)
 	}
-	return w.inherit(o, source, filled)
+	// The table may have been prepared for the CREATE, whose window has later DDLs too.
+	if err = w.adopt(source, filled); destination.IsPermanent(err) && w.created[source.Id] != nil {
+		return w.adopt(w.created[source.Id], filled)
+	}
+	return err
 }
 
 // checkOwnerIsGone passes a table that its owner has left out and emptied, since the server would not drop it.

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -202,6 +203,17 @@ func (w *writer) giveUpMending(lastID int64) {
 			w.noteUnequal(id, d)
 		}
 	}
+}
+
+// doubtFindings is for a replica that has become an archive. No comparison will end its differences, so a rescan must.
+func (w *writer) doubtFindings() {
+	w.giveUpMending(math.MaxInt64)
+	for id := range w.progress.Audit.Unequal {
+		if t := w.owned[id]; t != nil {
+			w.progress.doubt(t.PhysicalIDs)
+		}
+	}
+	clear(w.progress.Audit.Unequal)
 }
 
 // noteUnequal counts no doubt, which would keep the audit from clearing other tables.

@@ -44,6 +44,9 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 			t.Columns = append(t.Columns, Column{ID: c.Id, Name: c.Name, Type: has.sqlType, Generated: "(" + has.expression + ") VIRTUAL"})
 		}
 	}
+	if err := w.findUniques(t, found, &needed); err != nil {
+		return nil, err
+	}
 	var indexes []Index
 	for _, index := range t.Indexes {
 		need := needed.index(w.conn.IndexName(t, index))
@@ -69,6 +72,27 @@ func (w *writer) fit(t *Table, found description, source *fairfeedv1.Table) (sta
 	}
 	t.Indexes = indexes
 	return statements, nil
+}
+
+// findUniques notes which of an archive's indexes are unique in the table that was found, so that alter makes plain ones of them.
+func (w *writer) findUniques(t *Table, found description, needed *description) error {
+	if !w.turn.Skips.Any() {
+		return nil
+	}
+	strict := *t
+	strict.Indexes = slices.Clone(t.Indexes)
+	for i, index := range strict.Indexes {
+		strict.Indexes[i].Unique = index.Unique || index.Method == "" && !slices.ContainsFunc(index.Parts, func(part IndexPart) bool { return part.Expression != "" })
+	}
+	described, err := w.describeAsCreated(strict)
+	for i, index := range strict.Indexes {
+		need := described.index(w.conn.IndexName(t, index))
+		settled := index.Unique == t.Indexes[i].Unique || found.index(need.name) == needed.index(need.name)
+		if !settled && slices.ContainsFunc(found.indexes, func(has describedIndex) bool { return has.shape == need.shape }) {
+			t.Indexes[i], needed.indexes = index, append([]describedIndex{need}, needed.indexes...)
+		}
+	}
+	return err
 }
 
 func storedColumn(source *fairfeedv1.Table, id int64) *fairfeedv1.Column {

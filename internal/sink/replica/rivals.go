@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 )
@@ -40,7 +42,29 @@ func (p *part) evictions(w *work, puts []put) (statements []string) {
 			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matching(index, puts, Identical))
 		}
 	}
+	for _, index := range w.Indexes {
+		if p.turn.Skips.Any() && index.Primary && !w.isPlain(index) && !slices.Contains(w.places(w.columnsOf(index)), -1) {
+			statements = append(statements, "DELETE FROM "+w.SQL(p.conn)+" WHERE "+w.matchingPrefixes(index, puts))
+		}
+	}
 	return statements
+}
+
+// matchingPrefixes is matching for an index over the beginnings of stored columns. The server may read the whole table for it.
+func (e *encoder) matchingPrefixes(index Index, puts []put) string {
+	var rows []string
+	for _, tuple := range e.tuples(index, puts) {
+		terms := make([]string, len(tuple))
+		for i, part := range index.Parts {
+			if c := e.Column(part.Column); part.Prefix == 0 {
+				terms[i] = e.dialect.In([]Column{c}, [][]string{tuple[i : i+1]}, Equal)
+			} else {
+				terms[i] = fmt.Sprintf("left(%s, %d) = left(%s, %[2]d)", e.dialect.Quote(c.Name), part.Prefix, tuple[i])
+			}
+		}
+		rows = append(rows, "("+strings.Join(terms, " AND ")+")")
+	}
+	return strings.Join(rows, " OR ")
 }
 
 func (e *encoder) plainUniques() (indexes []Index) {
