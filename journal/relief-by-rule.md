@@ -38,6 +38,21 @@ The first rewrite only gave each penalty a clock, and failed 20 days of 100. The
 | A thin path shows no limit, so three or four reliefs each took a part | A puller that is slow again keeps half at most, with no wait |
 | A puller that was catching up was relieved again | It is not, if it will be fresh in 20 s |
 
+Of 10,000 days, none ends with a puller overloaded, and **30 still fail**. In five a key moves after the minute (seeds 326, 512, 919, 1247 and 2160). In the like days that were traced, a share came back to one weak puller, whose relief then tried another.
+In 25 there are more recuts than the model's own limit allows. In the one traced, the load took over nine tenths of all that the pullers had, and two weak ones were tried in turn every half minute. The tests play the first 50 days.
+
+## Campaigns
+
+Seeds 79101 to 79115 ran three at a time, on four cores of a machine at a load of 200. No row was wrong. All 15 of `overload/campaign-tables.yaml` passed, and 10 of `slow/campaign.yaml`.
+
+| Seed | Fresh after | Before these changes | Note |
+|---|---|---|---|
+| 79106 | 36 s, and a silent stall | 40 s | One node owed 43 s to snapshots |
+| 79107 | 30.2 s | 19 s | One node owed 40 s, and had owed 34. The difference was not traced |
+| 79111 | In time, but a silent stall | 46 s | The silence lay among restarts of two pullers, while placement was dead or slow. It was not traced further |
+| 79112 | 44 s | 50 s | One node owed 47 s |
+| 79114 | 34 s | Not run | One node owed 34 s |
+
 ## What failed
 
 | We thought | What happened |
@@ -45,6 +60,7 @@ The first rewrite only gave each penalty a clock, and failed 20 days of 100. The
 | Old limits can be dropped whenever a relief finds nothing to move | A sliver that could not be moved then gave another weak puller a full share. They go only if the load would not fit under them |
 | Each resource can be asked alone whether the load fits | It fitted each and not both. Failures rose from 9 days in 1,000 to 15 |
 | A puller that gains needs no relief | One gained 1% a second for 100 s, beside an idle one |
+| Stored shares can stand in for limits that have lapsed | Failures rose from about 6 days in 1,500 to 13 |
 | A failed try should wait three times as long, as a stream's does | Not built: a puller that had really recovered would then idle for minutes. So while the load does not fit, tries repeat |
 
 ## For whoever makes a hand-over keep the log

@@ -36,6 +36,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Streams that hold up others
 
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
+- [A debt of tables that outgrew the disk was read again for each DDL](table-debt-is-read-again-for-each-ddl.md) (partly fixed)
 
 ### Memory
 
@@ -171,7 +172,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 - [A replay waited for hours behind another's snapshot](replay-starves-behind-snapshot.md)
 - [Idle streams of tables delayed every stream's rows](idle-streams-delay-all-rows.md)
-- [A debt of tables that outgrew the disk was read again for each DDL](table-debt-is-read-again-for-each-ddl.md)
 - [A consumer on a slow link is ended again and again while quick ones keep memory short](slow-link-starves-beside-quick-readers.md)
 - [Streams that waited for a full puller kept each other out for ever](waiting-streams-keep-each-other-out.md)
 - [One subscription's expired position gave healthy streams `UNAVAILABLE`](expired-position-fails-other-streams.md)

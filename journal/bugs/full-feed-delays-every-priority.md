@@ -18,4 +18,6 @@ It cannot reach 5 s, and would end streams without pause where the link is too s
 | A second stream to each node, for the shards of `high` subscriptions | A change of priority registers shards again. Both streams share the node's quota, which the late one fills |
 | Stop following the busiest shards that no `high` subscription needs, and leave a gap | Their readers must read that history later, once for each group. A store that is short of CPU gets more work |
 
+The first was read through once. A shard's node names the mutex that guards it, its clock and its share of the quota, at about 35 places in the feed, and each would have to name a stream instead. Ranks also come only after the first registrations.
+
 **Scenario.** `scenarios/known/burst-delays-quiet-subscription.yaml`. No small test can show this, since it takes a link that is really full.

@@ -200,6 +200,39 @@ func TestADebtComesInTimeOrderIfTheDiskHoldsMoreThanLiesBetweenTwoSchemaChanges(
 	}
 }
 
+// The reader can use a tenth of a second of key order. The disk holds about a second, and a read of the debt takes 1.4 s.
+func TestADebtAmongSchemaChangesShrinksThoughTheDiskHoldsLessThanAReadTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 1, 1<<30, 300*time.Millisecond, 0)
+		giveDisk(t, m, service, 16<<10)
+		reached := now()
+		time.Sleep(2 * time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		for ctx.Err() == nil {
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: &pullerv1.Reader{Session: 1}, ProgressTs: reached}, KeyOrderGainsMs: 100}
+			l := newLeg(service, &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}}, request, func(message *pullerv1.ReadResponse) error {
+				if len(message.Pages) > 0 { // The stream drops what follows its next schema change, and begins again.
+					reached = tso.Add(reached, 100*time.Millisecond)
+					time.Sleep(time.Second)
+					return errCrashed
+				}
+				reached = max(reached, message.ResolvedTs)
+				return nil
+			})
+			if err := l.serve(ctx, service.config.Feed.(feedOf)); ctx.Err() == nil && !errors.Is(err, errCrashed) && !errors.Is(err, errRefillLost) {
+				t.Fatal(err)
+			}
+		}
+		var wrong error
+		if behind := tso.Sub(now(), reached); behind > 2*time.Minute {
+			wrong = fmt.Errorf("it has lost ground, and is %v behind", behind)
+		}
+		testtool.KnownIssue(t, "table-debt-is-read-again-for-each-ddl", wrong)
+		time.Sleep(time.Minute) // for its refill to end
+	})
+}
+
 func TestAConsumerThatStopsCrashingIsNotHeldToShortStrides(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, service := startModel(t, 2, 1<<30, 300*time.Millisecond, 0)
