@@ -157,7 +157,7 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 	for i := range readers {
 		kind := []string{"events", "events", "events", "copies"}[i%4]
 		play(fmt.Sprint(kind, i), func(t *testing.T, name string) {
-			k.newMessageReader(t, target, name, "readers="+kind).playRandomly(k, rand.New(rand.NewPCG(*seed, uint64(i))), *ddls/readers)
+			k.newMessageReader(t, target, name, "readers="+kind, "--renames=drop").playRandomly(k, rand.New(rand.NewPCG(*seed, uint64(i))), *ddls/readers)
 		})
 	}
 	play("chosen", func(t *testing.T, name string) {

@@ -20,11 +20,22 @@ func (w *tableWriter) owe(ids []int64) error {
 	return w.part.Secure(w.ctx, row.Ranges(ids))
 }
 
-// findUnfilled returns those of the listed ids that no writer has entered, if the subscription has been let off some rows, as one of events is.
+// findUnfilled returns those of the listed ids that have come with no rows since a writer last ran, as they may for events.
+// A subscription that has yet to write may be an earlier release's, whose readers must be sent no old row unasked.
 func (w *tableWriter) findUnfilled(listed []int64) []int64 {
+	hasWritten := false
+	for _, entry := range w.register.tables {
+		hasWritten = hasWritten || entry.SubscriptionID == w.part.ID
+	}
+	for _, entry := range w.register.topics {
+		hasWritten = hasWritten || entry.EventsBy == w.part.ID
+	}
+	if !w.mayLackRows || !hasWritten {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(listed), func(id int64) bool {
 		_, entered := w.register.tables[id]
-		return entered || !w.mayLackRows
+		return entered
 	})
 }
 

@@ -50,6 +50,7 @@ func TestCopiesGetTheRowsThatEventsWereLetOff(t *testing.T) {
 	t.Run("a table that no writer has seen", func(t *testing.T) {
 		f, catalog := newFixture(t), new(debts)
 		unseen := func(part *destination.Part) { withScope(part, func(s *destination.Scope) { s.UnseenRemedy = "none" }) }
+		must(t, f.openTables("{table}?readers=events").list(newDefinition(6, "u")))
 		endsTurn(t, f.openTables("{table}?", catalog.keep, unseen).list(newDefinition(5, "t")))
 		catalog.expect(t, 5)
 	})
