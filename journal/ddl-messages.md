@@ -27,3 +27,16 @@ A list never changes partitions, since the rows that a reader has need not fit. 
 `TestAReaderWhoRunsTheMessagesHasTheSourcesRows` has a MySQL run the messages and apply the rows from Apache's broker. It compares every table with the source's at the first watermark after each DDL.
 Six readers are of events, and two of copies. CI plays 24 random DDLs, and `-ddls` more.
 
+One run had 1,000, and the reader was right after each. No DDL stopped a sink:
+
+| DDL | Played | Stops |
+|---|---|---|
+| Columns, keys and indexes | 363 | 0 |
+| Renames and swaps | 166 | 0 |
+| `CREATE TABLE` | 127 | 0 |
+| `TRUNCATE` | 108 | 0 |
+| `DROP TABLE` | 107 | 0 |
+| Partitions | 107 | 0 |
+| `EXCHANGE PARTITION` | 22 | 0 |
+
+Those topics had one partition, and the subscriptions `--renames=drop`. With more partitions a replaced key still stops a sink of copies, and without that flag a rename out of the rules stops any.

@@ -47,9 +47,11 @@ func (k topics) newMessageReader(t *testing.T, target *database, name, params st
 // follow reads up to a watermark that has all that the source has committed.
 func (r *messageReader) follow(k topics) {
 	r.t.Helper()
-	ts := r.source.landed()
+	ts, began := r.source.landed(), time.Now()
 	for watermark := uint64(0); watermark < ts && !r.t.Failed(); {
-		k.mustNotHaveStopped(r.t, r.source.database)
+		if k.mustNotHaveStopped(r.t, r.source.database); time.Since(began) > patience {
+			r.t.Fatalf("no watermark has reached %d", ts)
+		}
 		for record := range pollBriefly(r.t, r.client).RecordsAll() {
 			var m struct {
 				canalMessage
@@ -161,7 +163,7 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		})
 	}
 	play("chosen", func(t *testing.T, name string) {
-		r := k.newMessageReader(t, target, name, "readers=events&time-zone=Asia/Shanghai", "--table '!chosen._*'")
+		r := k.newMessageReader(t, target, name, "readers=events&time-zone=Asia/Shanghai", "--table='-chosen._*' --renames=drop")
 		r.run("SET time_zone = '+08:00'")
 		r.source.run(`SET time_zone = '+08:00'; CREATE TABLE t (id INT PRIMARY KEY, weight INT, zip INT); INSERT t VALUES (1, 750, 12345), (11, 1, 2);
 			ALTER TABLE t CHANGE zip code VARCHAR(9) AFTER id; ALTER TABLE t ADD noon TIMESTAMP DEFAULT '2020-02-03 12:00:00', ADD made DATETIME(6) DEFAULT NOW(6);
