@@ -114,6 +114,8 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	case c.Replaced && r.withholds && m.regainsColumn(): // No command has seen it, so none has said that it would be sent.
 		unknown = "a flashback has brought back a column that it had lost"
 	case before.table == nil:
+	case before.name == m.byName.name && m.byName.sent && !before.sent && isToolsTable(before.name):
+		unknown = cmp.Or(before.entry.Waits, "it has come to look like an earlier table of its name")
 	case before.name == m.byName.name:
 		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
 	case before.shadowOf == m.byName.name && isToolsSwap: // The one exception: nothing shows where its rows are from.

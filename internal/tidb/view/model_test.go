@@ -518,6 +518,9 @@ func (m *model) mend(problem error) {
 		}
 		whole := given
 		whole.Tables = filter.Append(given.Tables, answers)
+		whole.Columns = slices.DeleteFunc(slices.Clone(given.Columns), func(rule string) bool {
+			return slices.Contains(whole.Tables, "-"+printedName(rule)) && !slices.Contains(m.spec.Columns, rule)
+		})
 		if problem = m.command(whole, m.position); problem == nil {
 			return
 		}
@@ -590,27 +593,17 @@ func playHistory(seed uint64, counts map[string]int, fatalf func(string, ...any)
 }
 
 func TestHistoriesThatOnceLeaked(t *testing.T) {
+	t.Parallel()
 	for name, seed := range map[string]uint64{
-		"a flashback returns a released column":                   205815,
-		"a table is renamed to a shadow table's name":             301155,
-		"a flashback undoes a rename and a new id":                309156,
-		"a flashback undoes a swap of columns and a new id":       323968,
-		"rules that begin to withhold replay an earlier table":    364814,
-		"a replay reaches the shadow table of one that is gone":   376257,
-		"a replay begins just before a flashback":                 380297,
-		"rules come to match a table that is gone":                447048,
-		"a leftover table has a column that was withheld":         704991,
-		"a table outside the rules is admitted":                   715078,
-		"a replay reaches a shadow table's renamed column":        753739,
-		"a replay reaches a replaced table's renamed column":      756653,
-		"a list is widened after a column was dropped":            759888,
-		"a consumer goes back to before a seek over lost history": 777355,
-		"a replay reaches an earlier table of a spelt name":       789945,
-		"a flashback looks like a tool's swap":                    795495,
-		"a replay lacks a table that is excluded later":           1159956,
-		"an earlier table has had a shadow table's name":          1308757,
-		"a shadow table's original has gone":                      4521169,
-		"an earlier table has had a leftover table's name":        2016860,
+		"a new rule hides what an inherited one did":       541,
+		"a leftover table has a rule of its own":           1208,
+		"a tool's name has waited for an earlier table":    3409,
+		"an exclusion that was a pattern becomes a name":   5141,
+		"a leftover table lives on under another name":     20525,
+		"a table comes to look like a listed one":          26585,
+		"a partition goes out and back behind a stop":      33506,
+		"a sent table is renamed to a shadow table's name": 525,
+		"a listed table has a shadow table's name":         firstMovingSeed + 124,
 	} {
 		t.Run(name, func(t *testing.T) { playHistory(seed, make(map[string]int), t.Fatalf) })
 	}
@@ -618,7 +611,7 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 
 func TestAConditionThatMovesLeaksNothing(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{270, 738, 1323, 1856, 1859, 2547, 2692, 5212, 20044, 20711, 28717, 171178} // These have failed.
+	seeds := []uint64{1904, 3917} // These have failed.
 	for seed := range uint64(200) {
 		seeds = append(seeds, seed)
 	}

@@ -240,7 +240,7 @@ func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool
 		entry := terms(v.followed)
 		isReleased := func(kept []tableName) func(tableName) bool {
 			return func(name tableName) bool {
-				return slices.Contains(v.stop.lenders, name) && !slices.Contains(kept, name)
+				return slices.Contains(v.stop.lenders, name) && (!slices.Contains(kept, name) || !s.rules.narrowsName(name))
 			}
 		}
 		entry.ColumnsOf = slices.DeleteFunc(entry.ColumnsOf, isReleased(heir.entry.ColumnsOf))

@@ -374,7 +374,7 @@ func (s *resolver) unanswered(v *version, is view) (stops []error) {
 		return nil
 	}
 	for _, lender := range v.stop.lenders {
-		if !v.isAnswered && slices.Contains(union(is.entry.ColumnsOf, is.entry.WhereOf), lender) && slices.ContainsFunc(s.rules.named(lender), (*rule).narrows) {
+		if !v.isAnswered && slices.Contains(union(is.entry.ColumnsOf, is.entry.WhereOf), lender) && s.rules.narrowsName(lender) {
 			stops = append(stops, is.errorf("it has got rows of %s, whose rules would narrow its copy; %s", spell(lender), is.bothOrWhole()))
 		}
 	}

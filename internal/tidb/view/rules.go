@@ -270,6 +270,10 @@ func (r *Rules) named(name tableName) []*rule {
 	return rules
 }
 
+func (r *Rules) narrowsName(name tableName) bool {
+	return slices.ContainsFunc(r.named(name), (*rule).narrows)
+}
+
 func only(rules []*rule, picks func(*rule) bool) []*rule {
 	return slices.DeleteFunc(slices.Clone(rules), func(r *rule) bool { return !picks(r) })
 }
