@@ -39,7 +39,7 @@ func gist(name tableName, entry *catalogv1.ListedTable) *catalogv1.ListedTable {
 	if entry != nil {
 		kept = terms(entry)
 	}
-	if kept.Name = name; (kept.Listed || narrowsMore(kept)) && isToolsTable(name) {
+	if kept.Name = name; entry != nil && isToolsTable(name) {
 		kept.Id, kept.Columns = entry.Id, entry.Columns
 	}
 	return kept
@@ -110,7 +110,9 @@ func (r *Rules) back(commands int) (*Rules, error) {
 			spec.Tables, spec.Columns, spec.Where, spec.NewTables = f.Tables, f.Columns, f.Where, f.NewTables
 		}
 		for _, entry := range f.List.GetTables() {
-			byName[entry.Name] = entry
+			if byName[entry.Name] = entry; proto.Equal(entry, gist(entry.Name, nil)) {
+				delete(byName, entry.Name)
+			}
 		}
 	}
 	f := r.list.former[commands-1]
@@ -161,7 +163,15 @@ func (r *Rules) replay(former *Rules, trail Trail, isBlind bool) *Rules {
 	if s.trustedTS = r.list.trustedTS; !r.withholds {
 		s.trustedTS = 0
 	}
-	s.follow(trail.until(r.list.commandTS))
+	if s.follow(trail.until(r.list.commandTS)); isBlind {
+		// What the rules would have withheld on the way stays so, as in that release.
+		forwards := &resolver{Command: Command{Former: r.settledUpTo(s.start), CheckedTS: math.MaxUint64}, rules: r}
+		forwards.follow(trail.until(r.list.commandTS))
+		versions := slices.Concat(s.ended, s.last)
+		for i, v := range slices.Concat(forwards.ended, forwards.last) {
+			versions[i].guessed = v.followed
+		}
+	}
 	for _, v := range s.last {
 		is := r.At(s.end).of(v.table)
 		s.copies.add(r, former.under(v.table, is.entry), is, former.bars(is.name))

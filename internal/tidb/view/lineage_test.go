@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,11 +16,15 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
-var lineages = flag.String("lineages", "testdata/ef3b092d.jsonl", "the file of lineages that release ef3b092d has made")
+var (
+	lineages = flag.String("lineages", "testdata/ef3b092d.jsonl", "the file of lineages that release ef3b092d has made")
+	lists    = flag.String("lists", "testdata/5f0f7990.jsonl", "the file of lists that release 5f0f7990 has made")
+)
 
-// releasedCase is a lineage that the release made of a random history, with the last steps of that.
+// releasedCase is a lineage or a list that a release made of a random history, with the last steps of that.
 type releasedCase struct {
 	Spec
 	Steps []struct {
@@ -27,6 +32,8 @@ type releasedCase struct {
 		Changes [][]byte
 		// Sent is what shown gave in that release, by table id.
 		Sent map[int64]string
+		// Secret has the columns with a value that its model took for secret, each with "where" if a condition would withhold that.
+		Secret map[int64][]string `json:",omitempty"`
 	}
 }
 
@@ -50,10 +57,11 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func TestAMigratedLineageSendsWhatItsReleaseDid(t *testing.T) {
-	file := must(os.Open(*lineages))
+// eachReleased plays the cases of a file, each with its steps and the last of them once more, as the end of a trail.
+func eachReleased(t *testing.T, path string, play func(line int, c releasedCase, trail Trail)) {
+	file := must(os.Open(path))
 	defer file.Close()
-	compared, withheld := 0, 0
+	compared, sent := 0, 0
 	for line, decoder := 1, json.NewDecoder(file); decoder.More(); line++ {
 		var c releasedCase
 		if err := decoder.Decode(&c); err != nil {
@@ -67,31 +75,81 @@ func TestAMigratedLineageSendsWhatItsReleaseDid(t *testing.T) {
 			}
 			steps[i].TS = step.TS
 		}
-		c.List, c.Lineage = must(must(must(Parse(c.Spec)).Extend(TrailOf(append(steps, Step{TS: steps[len(steps)-1].TS})...))).Encode()), nil
-		rules, tables := must(Parse(c.Spec)), make(map[int64]*fairfeedv1.Table)
-		for i, step := range steps {
-			for _, change := range step.Changes {
-				delete(tables, change.Before.GetId())
-			}
-			for _, change := range step.Changes {
-				if change.After != nil {
-					tables[change.After.Id] = change.After
-				}
-			}
-			for id, table := range tables {
-				got, want := shown(rules.At(step.TS), table), c.Steps[i].Sent[id]
-				if compared++; want == "" {
-					withheld++
-				}
-				if got != want {
-					t.Errorf("line %d: at %d, %s sends %q, and sent %q", line, step.TS, spell(nameOf(table)), got, want)
-				}
-			}
-		}
+		trail := TrailOf(append(steps, Step{TS: steps[len(steps)-1].TS})...)
+		c.each(trail, func(_ uint64, _ *fairfeedv1.Table, want string) { compared, sent = compared+1, sent+min(len(want), 1) })
+		play(line, c, trail)
 	}
-	if t.Logf("of %d tables, %d were not sent", compared, withheld); withheld == 0 || withheld == compared {
+	if t.Logf("of %d tables, %d were sent", compared, sent); sent == 0 || sent == compared {
 		t.Error("the cases show nothing")
 	}
+}
+
+// each calls use with every table at every time, and what the release sent of it.
+func (c releasedCase) each(trail Trail, use func(ts uint64, table *fairfeedv1.Table, want string)) {
+	tables := make(map[int64]*fairfeedv1.Table)
+	for i, released := range c.Steps {
+		changes := trail[i]().Changes
+		for _, change := range changes {
+			delete(tables, change.Before.GetId())
+		}
+		for _, change := range changes {
+			if change.After != nil {
+				tables[change.After.Id] = change.After
+			}
+		}
+		for id, table := range tables {
+			use(released.TS, table, released.Sent[id])
+		}
+	}
+}
+
+func TestAMigratedLineageSendsWhatItsReleaseDid(t *testing.T) {
+	eachReleased(t, *lineages, func(line int, c releasedCase, trail Trail) {
+		c.List, c.Lineage = must(must(must(Parse(c.Spec)).Extend(trail)).Encode()), nil
+		rules := must(Parse(c.Spec))
+		c.each(trail, func(ts uint64, table *fairfeedv1.Table, want string) {
+			if got := shown(rules.At(ts), table); got != want {
+				t.Errorf("line %d: at %d, %s sends %q, and sent %q", line, ts, spell(nameOf(table)), got, want)
+			}
+		})
+	})
+}
+
+// Before a list's first time, that release guessed. A replay may differ there, if it sends no secret and has a status for what it lacks.
+func TestAListOfTheLastReleaseSendsWhatItDid(t *testing.T) {
+	eachReleased(t, *lists, func(line int, c releasedCase, trail Trail) {
+		stored := must(Parse(c.Spec))
+		extended, spec := stored, c.Spec
+		if !stored.Answers(trail[0]().TS) {
+			extended = must(stored.Extend(trail))
+		}
+		if stored.AdmitsByOldRule() {
+			spec.NewTables = filter.Append(spec.NewTables, filter.EveryTable)
+		}
+		resolved, err := must(Propose(spec)).Resolve(trail, Command{Former: extended, CheckedTS: stored.SettledTS()})
+		if spec.List = resolved.List; err != nil || len(resolved.NewlySent)+len(resolved.LeftOut) > 0 {
+			t.Errorf("line %d: its upgrade gives %q, %q and %v", line, resolved.NewlySent, resolved.LeftOut, err)
+			return
+		}
+		upgraded, skipped := must(Parse(spec)), extended.Status(nil, nil).Skipped
+		c.each(trail, func(ts uint64, table *fairfeedv1.Table, want string) {
+			got, name := shown(extended.At(ts), table), spell(nameOf(table))
+			isMissed := func(word string) bool {
+				return !slices.Contains(strings.Fields(got), word) && word != "where" && max(skipped[name], skipped[name+"."+word]) <= ts
+			}
+			isLeaked := func(secret string) bool {
+				column, isTested := strings.CutSuffix(secret, " where")
+				return slices.Contains(strings.Fields(got), column) && (!isTested || !strings.HasSuffix(got, "where"))
+			}
+			leaks := slices.ContainsFunc(c.Steps[ts-c.Steps[0].TS].Secret[table.Id], isLeaked)
+			if got != want && (stored.Answers(ts) || leaks || slices.ContainsFunc(strings.Fields(want), isMissed)) {
+				t.Errorf("line %d: at %d, %s sends %q, and sent %q", line, ts, name, got, want)
+			}
+			if later := shown(upgraded.At(ts), table); later != got {
+				t.Errorf("line %d: at %d, %s sends %q after the upgrade, and %q before", line, ts, name, later, got)
+			}
+		})
+	})
 }
 
 func withLineage(spec Spec, lineage *catalogv1.Lineage) *Rules {

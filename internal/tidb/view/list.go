@@ -202,8 +202,7 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 	}
 	name := nameOf(table)
 	own := r.list.byName[name]
-	// A tool's next table of that name is another, unless a rule has the name. A truncation changes the id, and no column.
-	if own != nil && isToolsTable(name) && own.Id != table.Id && !r.singlesOut(name) && (!own.Listed || !slices.Equal(columnNames(recorded(own)), columnNames(table))) {
+	if own != nil && isToolsTable(name) && !r.singlesOut(name) && !r.isSameTable(own, table) {
 		own = nil
 	}
 	original := r.list.byName[r.originalOf(name)]
@@ -218,6 +217,13 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 		addAlias(entry, alias.Column, alias.As)
 	}
 	return entry
+}
+
+// isSameTable reports whether an entry under a tool's name is for that table, and not for an earlier one.
+// A truncation changes the id and no column, but a tool's next shadow table may have the same columns too.
+func (r *Rules) isSameTable(entry *catalogv1.ListedTable, table *fairfeedv1.Table) bool {
+	mayBeShadow := shadow.MatchString(entry.Name) && r.originalOf(entry.Name) != ""
+	return entry.Id == table.Id || entry.Listed && !mayBeShadow && slices.Equal(columnNames(recorded(entry)), columnNames(table))
 }
 
 func union(a, b []string) []string {

@@ -236,9 +236,11 @@ func (m *model) publish(resolved Resolution, from, to uint64) {
 
 // publishSinceStop takes the values that have come to a table, or to its name, behind a stop.
 func (m *model) publishSinceStop(now *modelTable, from uint64) {
-	for ts := from + 1; ts <= m.now(); ts++ {
+	lives, names := map[int64]bool{now.life: true}, make(map[string]bool)
+	for ts := m.now(); ts > from; ts-- {
 		for _, t := range m.states[ts].tables {
-			if t.life == now.life || t.fullName() == now.fullName() {
+			if lives[t.life] || names[t.fullName()] {
+				lives[t.life], names[t.fullName()] = true, !isModelTools(t.fullName())
 				t.cells(func(_ string, _, value int64) { m.answered[[2]uint64{ts, uint64(value)}] = t.fullName() })
 			}
 		}
@@ -306,6 +308,7 @@ func (m *model) checkCommand(given Spec) {
 		for ts := m.observedTS + 1; ts < m.now(); ts++ {
 			then := m.findLife(ts, t.life)
 			isReplaced := slices.ContainsFunc(m.states[ts].tables, func(other *modelTable) bool { return other != then && other.fullName() == was.fullName() })
+			isReplaced = isReplaced || slices.ContainsFunc(m.states[m.observedTS].tables, func(other *modelTable) bool { return other != was && other.fullName() == t.fullName() })
 			if then == nil || isReplaced || then.fullName() != t.fullName() && then.fullName() != was.fullName() {
 				break
 			}

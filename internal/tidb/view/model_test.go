@@ -602,6 +602,9 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a leftover table lives on under another name":     20525,
 		"a table comes to look like a listed one":          26585,
 		"a partition goes out and back behind a stop":      33506,
+		"a former list has a tool's name with no terms":    1023091,
+		"a tool uses a listed name again":                  1030196,
+		"a flashback keeps a column's question open":       1051145,
 		"a sent table is renamed to a shadow table's name": 525,
 		"a listed table has a shadow table's name":         firstMovingSeed + 124,
 	} {

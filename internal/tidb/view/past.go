@@ -32,7 +32,7 @@ type fate struct {
 	hidden     map[string]bool
 	tests      []*rule
 	// heir, unless it has no table, is the one that has its rows or its place, and is allowed. names has its columns' names there.
-	// keepsRows says that no DDL has taken any of its rows on the way.
+	// keepsRows says that no DDL has taken any of its rows on the way, or taken it out of the rules.
 	heir      view
 	names     map[string]string
 	keepsRows bool
@@ -139,7 +139,9 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 		if f.heir.table != nil || theirs.heir.table == nil {
 			return
 		}
-		f.heir, f.keepsRows = theirs.heir, theirs.keepsRows && within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(later.table))
+		name := nameOf(later.table)
+		staysSent := later.until == 0 || s.rules.tables().Matches(splitName(name)) && !isToolsTable(name)
+		f.heir, f.keepsRows = theirs.heir, theirs.keepsRows && staysSent && within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(later.table))
 		for origin, column := range origins(v.table, later.table, how) {
 			if sameName(origin, column) || later == v.next && sameID(origin, column) || origin.Position == column.Position {
 				f.names[strings.ToLower(origin.Name)] = theirs.names[strings.ToLower(column.Name)]
@@ -203,10 +205,10 @@ func (s *resolver) settle(l *list, until uint64) {
 		if !isFollowed && usual.table != tableAllowed {
 			continue
 		}
-		times := s.Former.cut(v.table.Id, v.since, min(cmp.Or(v.until, s.end), until))
+		times := s.cut(v.table.Id, v.since, min(cmp.Or(v.until, s.end), until))
 		for i := 1; i < len(times); i++ {
 			p, isAnswered := s.ownVerdict(v, times[i-1])
-			if p.table != tableWithheld && (narrows || s.isBlind || isAnswered || v.until == 0) {
+			if p.since = times[i-1]; p.table != tableWithheld && (narrows || s.isBlind || isAnswered || v.until == 0) {
 				p = s.narrow(v, p, named, narrows, s.isBlind || isAnswered)
 			}
 			if !isFollowed {
@@ -219,12 +221,9 @@ func (s *resolver) settle(l *list, until uint64) {
 	}
 }
 
-// cut returns since, until and the times between at which the list may say something else of a table.
-func (r *Rules) cut(id int64, since, until uint64) []uint64 {
-	times := []uint64{since, until, r.list.openTS}
-	for _, p := range r.list.verdicts[id] {
-		times = append(times, p.since, p.until)
-	}
+// cut returns since, until and the times between at which the former list may say something else of a table.
+func (s *resolver) cut(id int64, since, until uint64) []uint64 {
+	times := append(s.Former.list.bounds(id), since, until, s.Former.list.openTS, s.trustedTS)
 	slices.Sort(times)
 	return slices.DeleteFunc(slices.Compact(times), func(ts uint64) bool { return ts < since || ts > until })
 }
@@ -327,11 +326,16 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 	if v.until == 0 { // Statuses show what a present table inherits.
 		own = named
 	}
-	hidden, usual := make(map[string]string), own.leftOut()
+	hidden, usual, tests := make(map[string]string), own.leftOut(), f.tests
+	var guessed map[string]string
+	if v.guessed != nil {
+		then := s.rules.under(v.table, v.guessed)
+		guessed, tests = then.leftOut(), slices.Concat(tests, only(then.rules, (*rule).picksRows))
+	}
 	for _, column := range own.allColumns() {
 		name := strings.ToLower(column.Name)
 		isGone := isBlind && f.heir.table != nil && f.names[name] == "" && slices.Contains(v.table.Columns, column)
-		if (f.hidden[name] || isGone) && !slices.Contains(p.hides, name) {
+		if (f.hidden[name] || isGone || guessed[name] != "") && !slices.Contains(p.hides, name) {
 			hidden[name] = name
 		}
 	}
@@ -340,7 +344,7 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 			lack(spell(named.name) + "." + filter.Quote(name))
 		}
 	}
-	for _, test := range f.tests {
+	for _, test := range tests {
 		if hasTests(p.tests, []*rule{test}) {
 			continue
 		}
@@ -349,7 +353,7 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 		}
 	}
 	isVouched := f.heir.table != nil && !isTools && (!s.isBlind || f.keepsRows) ||
-		named.verdict().table == tableAllowed && (!s.isBlind || v.until > s.trustedTS)
+		named.verdict().table == tableAllowed && (!s.isBlind || p.since >= s.trustedTS && v.guessed.GetWaits() == "")
 	if v.until != 0 && (narrows || s.isBlind) && (!isVouched || s.copies.hasGone(s.rules, s.rules.held(v.table, &p), f.heir.table)) {
 		p.table = tableUnseen
 		lack(spell(named.name))

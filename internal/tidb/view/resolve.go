@@ -63,6 +63,8 @@ type version struct {
 	// followed is what the former rules would do if they followed the DDLs. It is nil if the version ended within the former list.
 	// entry is the same, until the command decides on a present table.
 	followed, entry *catalogv1.ListedTable
+	// guessed stands for followed before a list whose former ones are unrecorded.
+	guessed *catalogv1.ListedTable
 	// lost is the name under which a copy has it, or the table that it has replaced, if it is no longer sent.
 	lost tableName
 	// isTracked is true of all that follow one that was sent or excluded.
@@ -286,6 +288,9 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	}
 	v.stop.columns = make(map[string]string)
 	if from != nil && len(from.stop.columns) > 0 {
+		if v.isRestored {
+			maps.Copy(v.stop.columns, from.stop.columns)
+		}
 		for origin, column := range origins(from.table, v.table, how) {
 			if name := from.stop.columns[strings.ToLower(origin.Name)]; name != "" {
 				v.stop.columns[strings.ToLower(column.Name)] = name

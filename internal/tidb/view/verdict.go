@@ -146,17 +146,28 @@ func (r *Rules) Turns(after, upTo uint64) map[uint64][]int64 {
 		return nil
 	}
 	turns := make(map[uint64][]int64)
-	for _, id := range slices.Sorted(maps.Keys(r.list.verdicts)) {
-		var last uint64
-		for _, p := range r.list.verdicts[id] {
-			for _, ts := range []uint64{p.since, p.until} {
-				if ts > max(after, last) && ts <= upTo {
-					turns[ts], last = append(turns[ts], id), ts
-				}
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(r.list.verdicts)), maps.Keys(r.list.past))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		for _, ts := range r.list.bounds(id) {
+			if ts > after && ts <= upTo {
+				turns[ts] = append(turns[ts], id)
 			}
 		}
 	}
 	return turns
+}
+
+// bounds returns in order the times at which something begins or ends to hold for a table's past.
+func (l *list) bounds(id int64) (times []uint64) {
+	for _, p := range l.verdicts[id] {
+		times = append(times, p.since, p.until)
+	}
+	for _, entry := range l.past[id] {
+		times = append(times, entry.SinceTs, entry.UntilTs)
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
 }
 
 // RewoundFrom returns the rules for a copy that was taken back at ts. No change of rules from before then still owes it rows, so its streams scan those.
