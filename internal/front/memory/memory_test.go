@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -150,6 +151,11 @@ func TestAResetReachesAReaderAheadOfWhatItHasNotRead(t *testing.T) {
 	guard, dial := start(t, heapBytes)
 	stream, err := dial().Subscribe(t.Context(), &fairfeedv1.SubscribeRequest{Name: "reset"})
 	if err == nil {
+		for open := 1; open > 0; time.Sleep(time.Millisecond) { // A read that began sooner could take the whole message.
+			guard.mu.Lock()
+			open = len(guard.conns)
+			guard.mu.Unlock()
+		}
 		_, err = stream.Recv()
 	}
 	if status.Code(err) != codes.Unavailable {
