@@ -8,6 +8,8 @@
 
 **Fix.** It settles only up to the acknowledged position, or the time of the rules.
 
-**Cost.** A table that was created after the acknowledged position waits, as later ones do.
+At first that left out the position of a seek that was not yet acknowledged, so a table that had been sent for long came to wait. `tables.TestUpgradeAfterAStop` showed it. Such a position now counts, as far as the lineage has traced, unless a stream has stopped there.
+
+**Cost.** A table that was created after the acknowledged position waits, as later ones do. A stop that a seek of `ef3b092d` has gone past is not asked again, unless a stream has met it since.
 
 **Test.** `view.TestALineageSettlesNoDDLThatItHasOnlyTraced`.

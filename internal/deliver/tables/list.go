@@ -88,6 +88,8 @@ func (s *Service) trailOfLineage(ctx context.Context, sub *catalog.Subscription,
 	from, to := min(ts, acked.Slowest().TS), sub.CheckedTS(rules, acked)
 	if sub.Stopped(acked) != "" { // It must stop again.
 		to = min(to, max(rules.RulesTS(), acked.Slowest().TS))
+	} else { // A seek that is not acknowledged has left no sign of how far the streams had come, but for the tracing.
+		to = max(to, min(rules.TracedTS(), acked.Slowest().TS))
 	}
 	if to != 0 && to < from {
 		if trail, err := s.Trail(ctx, filter.EveryTable, to, to); status.Code(err) != codes.OutOfRange {

@@ -31,6 +31,9 @@ func (l *list) decodeLineage(encoded []byte) error {
 // RulesTS returns when rules that have a lineage were set.
 func (r *Rules) RulesTS() uint64 { return r.list.lineage.GetRulesTs() }
 
+// TracedTS returns how far a lineage has followed the DDLs. No stream need have passed them all.
+func (r *Rules) TracedTS() uint64 { return r.list.lineage.GetTracedTs() }
+
 // migrate returns rules with a list that sends what the lineage did along a trail.
 func (r *Rules) migrate(trail Trail) *Rules {
 	s := r.followLineage(trail)
