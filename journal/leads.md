@@ -154,6 +154,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 | Twice: the writers' record and the stand-in's differed by a row. One was probably an uncleared lock on a key that nobody followed | The same runs, in which each snapshot is compared with the writers' record | None differed. Keys that nobody follows are not compared there |
 | Once: history seed 77008 broke `delivered`, on a build with the race detector and a tiny overlay | That seed with the race detector and the default extras. The overlay and its extras were not recorded | **It broke `delivered` again,** for 45 parts, on four cores that three other clusters shared. No other promise broke, and no race was reported. Heartbeats said "scan slots" 8,674 times, so this is [the want of slots](bugs/small-pullers-slow-snapshots.md) on a starved machine. Without the detector it passed, and was fresh after 51 s |
 | Once: a table rolled back for over two minutes, around a rescan inside a large debt. Nothing was lost | Only read again | [A fault that fits](bugs/split-batch-passes-rescan.md) was mended. With `Options.Gateway`, which no sink uses, the client knows only of the rescans before it subscribed |
+| Once each: history seed 44011 [lacked a row after a move](checks-reviewed.md#later-changes), and a table of two parts read as whole with keys that had been removed | That seed once more, with `gateway,http,rolling,edits,flapping,tables,sinks`: 151,348 rows under 206 faults, and 16 epochs of sinks | No row was missing, left over or out of order. It broke only `errors`, since three of its requests were refused for tables that look like copies of withheld ones |
 
 ## Ruled out
 

@@ -44,7 +44,11 @@ func (g replicaRig) repairAStoppedSink(t *testing.T) {
 		func() {
 			r.run("DELETE FROM halted.t WHERE id = 9")
 			r.command("resume", "")
-			r.reach("resume_ts") // In PostgreSQL that delete has taken the watermark away.
+			if r.kind == postgreSQL { // That delete has taken the watermark away.
+				r.reach("resume_ts")
+			} else {
+				r.reach("watermark")
+			}
 			r.command("verify", "--repair "+patiently, "was changed", "equals the store")
 		},
 	} {
