@@ -343,7 +343,8 @@ func (r *Rules) checkLoses(m move) error {
 // isMissed reports whether a copy would miss the table if that were no longer sent.
 // A wildcard may send the shadow table of one that is not followed, until the swap.
 func (r *Rules) isMissed(m move) bool {
-	isShadow := m.holder.table != nil && isToolsTable(m.before.name) && !r.tables().Spells(splitName(m.before.name))
+	isShadow := m.holder.table != nil && isToolsTable(m.before.name) && !r.tables().Spells(splitName(m.before.name)) &&
+		findOriginal(m.before.name, func(name tableName) bool { return name == m.holder.name }) != ""
 	return m.before.sent && !m.isReplaced && !isShadow
 }
 

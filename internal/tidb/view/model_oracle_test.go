@@ -341,7 +341,7 @@ func (m *model) checkRead(ts uint64, t *modelTable, shown []int64, skipped map[s
 				m.failf("at %d, %s.%s is left out in silence", ts, name, column)
 			}
 			// A table that has lost a column may have been a copy, and so may one with a tool's name.
-			if m.oddTS[t.life] == 0 && m.lostTS <= ts && !isModelTools(name) && (skipped[name] <= ts || m.droppedColumnTS[t.life] <= ts) {
+			if m.oddTS[t.life] == 0 && max(m.lostTS, m.narrowedTS[t.life]) <= ts && !isModelTools(name) && (skipped[name] <= ts || m.droppedColumnTS[t.life] <= ts) {
 				m.failf("at %d, %s.%s is left out for no reason", ts, name, column)
 			}
 		}

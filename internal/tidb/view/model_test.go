@@ -333,7 +333,9 @@ func (m *model) checkDrop(step Step, dropped *fairfeedv1.Table) {
 	replaces := func(c *fairfeedv1.TableChange) bool {
 		return c.After != nil && c.Before.GetId() != dropped.Id && nameOf(c.After) == nameOf(dropped)
 	}
-	isToolsSwap := isModelTools("."+dropped.Name) && len(step.Changes) > 1
+	isToolsSwap := slices.ContainsFunc(step.Changes, func(c *fairfeedv1.TableChange) bool {
+		return stays(c) && c.After.Database == dropped.Database && isModelTools("."+dropped.Name) && dropped.Name[1:len(dropped.Name)-4] == c.After.Name
+	})
 	if !m.spec.DropsRenamed && !isToolsSwap && slices.ContainsFunc(step.Changes, stays) && !slices.ContainsFunc(step.Changes, replaces) {
 		m.failf("at %d, the copy loses %s", step.TS, dropped.Name)
 	}
@@ -605,6 +607,10 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a former list has a tool's name with no terms":    1023091,
 		"a tool uses a listed name again":                  1030196,
 		"a flashback keeps a column's question open":       1051145,
+		"an answer also widens a lender's rule":            2043964,
+		"a table with a tool's name takes another's":       2007189,
+		"a column is renamed behind a stop":                2053677,
+		"a table is recovered behind a stop":               2054543,
 		"a sent table is renamed to a shadow table's name": 525,
 		"a listed table has a shadow table's name":         firstMovingSeed + 124,
 	} {

@@ -236,20 +236,7 @@ func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool
 		was = former.under(v.table, v.followed)
 	}
 	if heir := s.answerTo(v); heir.table != nil {
-		entry := terms(v.followed)
-		isReleased := func(kept []tableName) func(tableName) bool {
-			return func(name tableName) bool {
-				return slices.Contains(v.stop.lenders, name) && (!slices.Contains(kept, name) || !s.rules.narrowsName(name))
-			}
-		}
-		entry.ColumnsOf = slices.DeleteFunc(entry.ColumnsOf, isReleased(heir.entry.ColumnsOf))
-		if entry.WhereOf = slices.DeleteFunc(entry.WhereOf, isReleased(heir.entry.WhereOf)); v.stop.waits {
-			entry.Waits, entry.Listed = "", true
-		}
-		if was, isAnswered = former.under(v.table, entry), true; v.stop.waits {
-			was.allowed, was.shadowOf = true, ""
-			was = former.narrow(was, former.named(was.name))
-		}
+		was, isAnswered = s.answered(v, heir), true
 	}
 	if !was.allowed && was.past == nil && was.entry.Waits == "" && !former.withholds && ts >= former.list.openTS {
 		was.allowed = true // It was only not followed.
@@ -262,6 +249,20 @@ func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool
 		p = s.mend(v, p, isAnswered && v.stop.retests)
 	}
 	return p, isAnswered
+}
+
+// answered returns a version behind a stop under its own former terms, and the present rules of the lenders that its heir keeps.
+func (s *resolver) answered(v *version, heir view) view {
+	own := view{table: v.table, name: nameOf(v.table), entry: terms(v.followed), keysOnly: heir.keysOnly}
+	lent := view{table: v.table, entry: terms(heir.entry)}
+	isLender := func(name tableName) bool { return slices.Contains(v.stop.lenders, name) }
+	isOwn := func(name tableName) bool { return !isLender(name) }
+	own.entry.ColumnsOf, own.entry.WhereOf = slices.DeleteFunc(own.entry.ColumnsOf, isLender), slices.DeleteFunc(own.entry.WhereOf, isLender)
+	lent.entry.ColumnsOf, lent.entry.WhereOf = slices.DeleteFunc(lent.entry.ColumnsOf, isOwn), slices.DeleteFunc(lent.entry.WhereOf, isOwn)
+	own, lent = s.Former.narrow(own, s.Former.named(own.name)), s.rules.narrow(lent, nil)
+	own.allowed = v.stop.waits || s.Former.allows(own.name, own.entry)
+	own.rules, own.groups = append(own.rules, lent.rules...), append(own.groups, lent.groups...)
+	return own
 }
 
 // answerTo returns the present table for which a command has answered the stop that v is behind, if it has.

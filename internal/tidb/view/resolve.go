@@ -282,6 +282,8 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	from, how := v.previous, asAltered
 	if holder != nil && holder.carrier() == v {
 		from, how = holder, asCopied
+	} else if dropped := s.dropped[v.table.Id]; dropped != nil && dropped.next == v {
+		from = dropped
 	}
 	if from != nil {
 		v.stop = from.stop
@@ -310,6 +312,16 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed
 	if isRenamedOut || v.entry.Waits != "" && (m.before.sent || replaces || isRecovered) {
 		v.stop.waits, v.stop.retests = true, v.stop.retests || v.entry.Waits == conditionMoved
+	}
+	// Behind a stop, no stream can say that a rename leaves out a column too.
+	if from != nil && from == v.previous {
+		m.byName = s.Former.under(v.table, v.entry)
+		m.before.sent, m.byName.sent = m.before.sent || from.stop.waits, m.byName.sent || v.stop.waits
+		for origin, column := range m.hidden() {
+			if !m.byName.keeps(column.Name) {
+				v.stop.columns[strings.ToLower(column.Name)] = origin.Name
+			}
+		}
 	}
 }
 
