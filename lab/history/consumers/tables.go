@@ -24,8 +24,9 @@ func (f *Fleet) addTables(faults context.Context) {
 	}
 }
 
+// drawRule only subtracts, since a rule that withholds would keep the new tables waiting.
 func (s *subscription) drawRule() string {
-	return chance.Pick(s.random, "", "", "!") + chance.Pick(s.random, tidb.Patterns...)
+	return chance.Pick(s.random, "", "", "-") + chance.Pick(s.random, tidb.Patterns...)
 }
 
 // drawRules begins with one that no later rule repeats, since a change that leaves only exclusions is refused.
@@ -57,7 +58,7 @@ func (s *subscription) drawRescanOfTables() *fairfeedv1.ChangeSubscriptionReques
 
 // sendCreate repeats one that leaves tables out, if it was refused before their databases can have existed.
 func (f *Fleet) sendCreate(ctx context.Context, api fairfeedv1.FairfeedClient, spec *fairfeedv1.SubscriptionSpec) (*fairfeedv1.Subscription, error) {
-	leavesOut := slices.ContainsFunc(spec.Tables, func(rule string) bool { return strings.HasPrefix(rule, "!") })
+	leavesOut := slices.ContainsFunc(spec.Tables, func(rule string) bool { return strings.HasPrefix(rule, "-") })
 	for {
 		isEarly := !f.HasDatabases()
 		created, err := api.CreateSubscription(ctx, &fairfeedv1.CreateSubscriptionRequest{Spec: spec})

@@ -78,7 +78,7 @@ func pick(schema record.Schema, rules []string) definitions {
 	picked := definitions{}
 	for _, d := range schema.Tables {
 		for _, rule := range slices.Backward(rules) {
-			pattern, leavesOut := strings.CutPrefix(rule, "!")
+			pattern, leavesOut := strings.CutPrefix(rule, "-")
 			if matches, _ := path.Match(pattern, d.Database+"."+d.Name); matches {
 				if !leavesOut {
 					picked[d.ID] = d

@@ -82,7 +82,7 @@ func newTypedPlay() typedPlay {
 		}, events()[renameIn:]...),
 	}
 	p.g = &record.Generation{
-		Subscription: "s", Tables: []string{"*.*", "!attic.*"}, Snapshot: true, PreviousValues: true, EarliestTS: 9, LatestTS: 11,
+		Subscription: "s", Tables: []string{"*.*", "-attic.*"}, Snapshot: true, PreviousValues: true, EarliestTS: 9, LatestTS: 11,
 		Number: 1, StartTS: 10, Parts: []record.Share{{Whole: record.Ranges{{}}}}, Streams: []*record.Stream{p.first, p.second},
 	}
 	orders, outside, items, truncated := table(7, "shop.orders", id, note), table(8, "attic.items", id), table(8, "shop.items", id), table(9, "shop.orders", id, note)
