@@ -611,6 +611,9 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a table with a tool's name takes another's":       2007189,
 		"a column is renamed behind a stop":                2053677,
 		"a table is recovered behind a stop":               2054543,
+		"a column has an excluded name behind a stop":      2066314,
+		"a tool renames a column back behind a stop":       2068429,
+		"a table is altered under a shadow table's name":   2071545,
 		"a sent table is renamed to a shadow table's name": 525,
 		"a listed table has a shadow table's name":         firstMovingSeed + 124,
 	} {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -295,13 +296,18 @@ func (s *resolver) mend(v *version, p verdict, retests bool) verdict {
 		return p
 	}
 	_, err := s.rules.held(v.table, &p).narrowed()
+	was := s.Former.under(v.table, cmp.Or(v.followed, noEntry))
 	p.hides = slices.DeleteFunc(slices.Clone(p.hides), func(name string) bool {
-		if v.stop.columns[name] == "" || s.Former.byName(v.table).excludes(name) {
+		if v.stop.columns[name] == "" || was.excludes(name) || slices.ContainsFunc(was.entry.Aliases, func(a *catalogv1.ColumnAlias) bool { return a.Column == name && was.excludes(a.As) }) {
 			return err != nil && is.lists(name) && is.keeps(name)
 		}
 		f, last := s.fateOf(v), v.lastCarrier()
 		if last != nil && last.table == f.heir.table && f.names[name] != "" {
-			return f.heir.leftOut()[f.names[name]] == ""
+			isSent := f.heir.leftOut()[f.names[name]] == ""
+			if isSent {
+				s.NewlySent = append(s.NewlySent, spell(f.heir.name)+": the column "+f.names[name]+sinceTheStop)
+			}
+			return isSent
 		}
 		if !is.excludes(name) {
 			p.lacks = union(p.lacks, []string{spell(is.name) + "." + filter.Quote(name)})

@@ -306,6 +306,9 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 		had := slices.Concat(m.before.entry.ColumnsOf, m.before.entry.WhereOf, []tableName{m.before.name})
 		v.stop.lenders = union(v.stop.lenders, filter.Without(union(v.entry.ColumnsOf, v.entry.WhereOf), had))
 	}
+	if v.stop.waits && m.before.shadowOf != "" && m.before.shadowOf != m.byName.name { // It was only renamed to a shadow table's name.
+		v.stop.lenders = union(v.stop.lenders, []tableName{m.before.shadowOf})
+	}
 	// A table that is known to have been withheld counts from the command, wherever it has come.
 	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
 	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
@@ -411,10 +414,7 @@ func (s *resolver) unanswered(v *version, is view) (stops []error) {
 // print notes what the command does to a present table.
 func (s *resolver) print(v *version, was, is view) {
 	name, since := spell(is.name), ""
-	isAsked := func(column string) bool {
-		return v.stop.columns[strings.ToLower(column)] != "" && !was.excludes(column)
-	}
-	if v.isAnswered || len(v.stop.columns) > 0 && slices.ContainsFunc(is.revealedColumns(was), isAsked) {
+	if v.isAnswered {
 		since = sinceTheStop
 	}
 	switch what := is.reveals(was); {
