@@ -26,3 +26,7 @@ No request needs storing beyond that. Until the rescan is in the catalog, the de
 ## Costs
 
 Each list takes one call to a puller. An entry that is ahead of the stream, after a crash in a DDL or a seek back, now costs a rescan of its table, and a keyed sink withdraws its watermark for that epoch.
+
+## How it was checked
+
+The chapter `crowds` of the conformance suite gives commands close together, to sinks whose etcd is 50 ms away, and counts a table's rows at each watermark. On `5f0f7990` Redis showed watermarks over 0 of 30 rows in two of its four rounds.

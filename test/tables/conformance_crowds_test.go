@@ -58,7 +58,6 @@ func (r *trial) watchWatermarks() {
 			last, counts = shown, append(counts, countA(rows()))
 		}
 	})
-	r.t.Cleanup(func() { r.observe(nil) })
 	r.watermark = func() (shown uint64) {
 		r.locked(func() { shown = watermark() })
 		return shown
@@ -79,6 +78,7 @@ func (r *trial) playCrowds() {
 		r.history = func() []int { return []int{rowsOfA} }
 	} else if r.history == nil {
 		r.watchWatermarks()
+		defer r.observe(nil) // The reader needs the test's context, which ends before any cleanup.
 	}
 	routes, rows := map[string]string{"a": "a", "b": "b"}, r.rows
 	route := func(table, name string) {
