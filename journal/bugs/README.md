@@ -71,6 +71,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [A definition that a restore ingests behind a command can send a withheld table](definition-ingested-behind-a-command.md)
 
 ## Fixed
 

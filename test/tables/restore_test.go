@@ -20,6 +20,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -195,6 +196,41 @@ func TestARestartInARestoreTakesNoStreamPastAStop(t *testing.T) {
 	if followers[0].passes(sought.StartTs); strings.Contains(followers[0].latest().text, "notes") {
 		t.Errorf("after a seek the copy holds %q", followers[0].latest().text)
 	}
+}
+
+func TestADefinitionThatIsIngestedBehindACommandSendsNoWithheldTable(t *testing.T) {
+	const restored = target + 1
+	im := startTiDB(t)
+	im.giveOut(target)
+	im.subscribe(&fairfeedv1.SubscriptionSpec{Name: "early", Tables: []string{"shop.idle"}}).passes(im.now())
+	end := must(im.control.RegisterTask(t.Context(), "restore"))
+	im.awaitRecord("the last id", func(r imports.Record) bool { return r.Surveyed })
+	im.create(restored, "cards")
+	im.ingest(backupTS, restored, 1)
+	logTS := im.now()
+	spec := &fairfeedv1.SubscriptionSpec{
+		Name: "late", Tables: []string{"shop.*", "!shop.cards", "shop.busy", "shop.idle", "shop.target"}, NewTables: []string{"shop.*"}, Start: fairfeedv1.SubscriptionSpec_NOW,
+	}
+	must(im.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
+	key, definition := definitionOf(restored, "notes", "")
+	check(t, im.control.Ingest(t.Context(), logTS, map[string]string{key: definition}))
+	im.killPullers(0, 1)
+	im.startPullers(0, 1)
+	check(t, end())
+	until := im.awaitRecord("the restore's end", func(r imports.Record) bool { return r.Until != 0 }).Until
+	stream := must(im.api.Subscribe(t.Context(), "late", client.Options{Peek: true}))
+	defer stream.Close()
+	var err, wrong error
+	for event := (client.Event{}); err == nil && event.Watermark <= until; {
+		event, err = stream.Next(t.Context())
+		for row := range event.Rows() {
+			if row != nil && row.Table.Name == "notes" {
+				wrong = errors.New("the rows of shop.cards were sent as shop.notes")
+			}
+		}
+	}
+	t.Log("the stream ended with", err)
+	testtool.KnownIssue(t, "definition-ingested-behind-a-command", wrong)
 }
 
 func TestAnImportIntoATableThatWaitsHoldsNoWatermark(t *testing.T) {
