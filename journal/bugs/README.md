@@ -893,6 +893,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A migration passed a stop after an import](migration-passes-a-stop.md)
 - [A lineage of very many tables could not be migrated, or changed](many-tables-never-migrate.md)
 - [After a condition has moved, a seek can make a tool's leftover table wait](leftover-table-waits-after-a-seek.md)
+- [A change did not say that a destination keeps what it withholds](change-hides-what-a-destination-keeps.md)
+- [Any table passed if it was swapped in under a tool's names](any-table-passes-as-a-tools.md)
 - [A condition moved to another column of its name, and sent the withheld rows](condition-moves-to-another-column.md)
 - [An epoch just before a rescan's showed an Iceberg table empty](epoch-before-the-rescan-empties-a-table.md)
 - [A replay sent a table that had waited, under a name that was admitted later](replay-sends-a-table-that-waited.md)

@@ -8,4 +8,4 @@
 
 **Fix.** Where every new table is sent, the leftover of a swap outside the rules goes by its names, like its shadow table. To keep both out, exclude the table with `!`.
 
-**Test.** `view.TestHistoriesThatOnceLeaked`.
+**Test.** `view.TestWhatAStreamDoesWithNoFurtherCommand`. The model has [since changed](../rules-apply-forwards.md), so these seeds now play other histories.

@@ -14,4 +14,4 @@
 
 **Fix.** For the first five, [a replay sends only what was sent at the time, or is still in a table that is sent](../replays.md). A flashback is no tool's swap. The line for a table outside the rules names its columns.
 
-**Test.** `view.TestHistoriesThatOnceLeaked` and `view.TestWhatAStreamSendsOfThePast`.
+**Test.** `view.TestWhatAStreamSendsOfThePast`. The model has [since changed](../rules-apply-forwards.md), so these seeds now play other histories.

@@ -37,4 +37,5 @@ func TestASubscriptionThatLacksATableIsIncompleteEverywhere(t *testing.T) {
 	n.expect(eventually+`sub change --add-table lake.notes; eventually 'State: +running' sub describe; sub verify`, "2 rows in the store")
 	n.expect(eventually + `fairfeed subscription change unread --remove-table lake.notes --force
 		eventually 'subscription_incomplete.subscription="unread". 0'` + metrics)
+	n.expect(`sub change --force --where 'lake.notes: id > 1'`, "Left out:", `lake.notes: the rows that do not meet "id > 1"`, "already written keep these values")
 }

@@ -88,6 +88,7 @@ func TestWhatAStreamDoesWithNoFurtherCommand(t *testing.T) {
 		"online, already begun":        {"shop.t: !b", "> 1 t a b, > 2 _t_new a b" + swap, "t(a)"},
 		"online, excluded":             {"||!shop.t|shop.*", "> 1 t a b; > 2 _t_new a b" + swap, ""},
 		"online, subtracted":           {"||-shop.t", "> 1 t a b; > 2 _t_new a b" + swap, "_t_old(a b)"},
+		"online, of a removed table":   {"!b||-shop.t|*.*", "> 1 t a b, > 3 u a b; 1 t a b > 1 t a x; > 2 _t_new a x; 1 t a x > 1 _t_old a x, 2 _t_new a x > 2 t a x", "u(a)"},
 		"online, drops a column":       {"shop.t: !b", "> 1 t a b; > 2 _t_gho a; 1 t a b > 1 _t_del a b, 2 _t_gho a > 2 t a", "t(a)"},
 		"online, renames one":          {"shop.t: !b", "> 1 t a b; > 2 _t_new a x; 1 t a b > 1 _t_old a b, 2 _t_new a x > 2 t a x", "stop"},
 		"online, swaps two":            {"shop.t: !b", "> 1 t a b; > 2 _t_new a b; 2 _t_new a b > 2 _t_new b a", "stop"},

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -250,71 +249,6 @@ func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool
 		p = s.mend(v, p, isAnswered && v.stop.retests)
 	}
 	return p, isAnswered
-}
-
-// answered returns a version behind a stop under its own former terms, and the present rules of the lenders that its heir keeps.
-func (s *resolver) answered(v *version, heir view) view {
-	own := view{table: v.table, name: nameOf(v.table), entry: terms(v.followed), keysOnly: heir.keysOnly}
-	lent := view{table: v.table, entry: terms(heir.entry)}
-	isLender := func(name tableName) bool { return slices.Contains(v.stop.lenders, name) }
-	isOwn := func(name tableName) bool { return !isLender(name) }
-	own.entry.ColumnsOf, own.entry.WhereOf = slices.DeleteFunc(own.entry.ColumnsOf, isLender), slices.DeleteFunc(own.entry.WhereOf, isLender)
-	lent.entry.ColumnsOf, lent.entry.WhereOf = slices.DeleteFunc(lent.entry.ColumnsOf, isOwn), slices.DeleteFunc(lent.entry.WhereOf, isOwn)
-	own, lent = s.Former.narrow(own, s.Former.named(own.name)), s.rules.narrow(lent, nil)
-	own.allowed = v.stop.waits || s.Former.allows(own.name, own.entry)
-	own.rules, own.groups = append(own.rules, lent.rules...), append(own.groups, lent.groups...)
-	return own
-}
-
-// answerTo returns the present table for which a command has answered the stop that v is behind, if it has.
-func (s *resolver) answerTo(v *version) view {
-	if !v.stop.waits && len(v.stop.lenders) == 0 {
-		return view{}
-	}
-	if last := v.lastCarrier(); last != nil && last.isAnswered {
-		return s.fateOf(last).heir
-	}
-	return view{}
-}
-
-// lastCarrier returns the present table that has gone on with v's rows, or nil.
-func (v *version) lastCarrier() *version {
-	for v != nil && v.until != 0 {
-		v = v.carrier()
-	}
-	return v
-}
-
-// mend takes from a verdict what has stopped streams, if the command's rules no longer have that.
-func (s *resolver) mend(v *version, p verdict, retests bool) verdict {
-	is := s.rules.byName(v.table)
-	p.tests = slices.DeleteFunc(slices.Clone(p.tests), func(test *rule) bool {
-		isGone := !slices.ContainsFunc(s.rules.all, func(r *rule) bool { return r.picksRows() && r.body == test.body && slices.Contains(is.rules, r) })
-		return isGone && !s.isSeek && (retests || s.rules.suits(view{table: v.table, rules: []*rule{test}}) != nil)
-	})
-	if len(p.hides) == 0 {
-		return p
-	}
-	_, err := s.rules.held(v.table, &p).narrowed()
-	was := s.Former.under(v.table, cmp.Or(v.followed, noEntry))
-	p.hides = slices.DeleteFunc(slices.Clone(p.hides), func(name string) bool {
-		if v.stop.columns[name] == "" || was.excludes(name) || slices.ContainsFunc(was.entry.Aliases, func(a *catalogv1.ColumnAlias) bool { return a.Column == name && was.excludes(a.As) }) {
-			return err != nil && is.lists(name) && is.keeps(name)
-		}
-		f, last := s.fateOf(v), v.lastCarrier()
-		if last != nil && last.table == f.heir.table && f.names[name] != "" {
-			isSent := f.heir.leftOut()[f.names[name]] == ""
-			if isSent {
-				s.NewlySent = append(s.NewlySent, spell(f.heir.name)+": the column "+f.names[name]+sinceTheStop)
-			}
-			return isSent
-		}
-		if !is.excludes(name) {
-			p.lacks = union(p.lacks, []string{spell(is.name) + "." + filter.Quote(name)})
-		}
-		return false
-	})
-	return p
 }
 
 // narrow takes from a verdict what the command withholds. If it is blind, nothing shows whether what has gone since was allowed.

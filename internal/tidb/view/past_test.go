@@ -108,6 +108,10 @@ func TestWhatAStreamSendsOfThePast(t *testing.T) {
 		"a table that waited, under a name that was admitted later": {
 			"||!shop.cards", "> 1 t a b; > 2 x id c; 2 x id c >; > 3 x a", []string{"4 ||!shop.cards;shop.x", "4 ||!shop.cards;shop.x;!shop.t*"}, "", "",
 		},
+		"a renamed secret, whose name a tool exchanges": {
+			"!b", "> 1 t id a b; 1 t id a b > 1 t id a x; > 2 _t_new id a x; 2 _t_new id a x > 2 _t_new id x a; " +
+				"1 t id a x > 1 _t_old id a x, 2 _t_new id x a > 2 t id x a; 1 _t_old id a x >", []string{"1 ", "7 !b||shop.t"}, "t(id a)", "",
+		},
 		"a renamed secret of a dropped table": {
 			"!b", "> 1 t a b; 1 t a b > 1 t a x; 1 t a x >; > 2 v id e", []string{"1 ", "4 !b, !e*"}, "t(a)", "",
 		},
@@ -170,6 +174,17 @@ func TestAListStaysBoundedAndThenRefusesAReplay(t *testing.T) {
 	}
 	if rules, _ = played("shop.t: !b", steps, commands...); len(rules.list.former) > 0 {
 		t.Errorf("seeks have left %d former lists", len(rules.list.former))
+	}
+}
+
+func TestRulesThatHaveGoneNarrowUntilTheirTimeIsCollected(t *testing.T) {
+	rules := must(played("!b", stepsOf("> 1 t a b"), "1 |"))
+	if !rules.Narrows() || !IsMarked(rules.spec.List) || rules.OpenTS() != rules.SettledTS() {
+		t.Errorf("they are open from %d", rules.OpenTS())
+	}
+	spec := rules.spec
+	if spec.List = must(rules.Forget()); IsMarked(spec.List) || must(Parse(spec)).Narrows() {
+		t.Error("they still narrow")
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
@@ -73,16 +72,6 @@ type version struct {
 	stop       stop
 	isAnswered bool
 	fate       *fate
-}
-
-// stop is what a copy's table would lose by the DDLs that no stream has passed, unless a command answers for it.
-type stop struct {
-	// waits says that it has rows which were not sent, or a name that is not allowed, or with retests that a condition has come to test another column.
-	waits, retests bool
-	// lenders has the tables whose rules have come to it with a partition.
-	lenders []tableName
-	// columns has those that a rename has left out, each with its name in the copy.
-	columns map[string]string
 }
 
 // resolver makes the list of rules.
@@ -277,61 +266,6 @@ func (s *resolver) inherit(v *version, m move) {
 	}
 }
 
-// noteStop sets v.stop. holder had v's name until then, or is nil.
-func (s *resolver) noteStop(v *version, m move, holder *version) {
-	from, how := v.previous, asAltered
-	if holder != nil && holder.carrier() == v {
-		from, how = holder, asCopied
-	} else if dropped := s.dropped[v.table.Id]; dropped != nil && dropped.next == v {
-		from = dropped
-	}
-	if from != nil {
-		v.stop = from.stop
-	}
-	v.stop.columns = make(map[string]string)
-	if from != nil && len(from.stop.columns) > 0 {
-		if v.isRestored {
-			maps.Copy(v.stop.columns, from.stop.columns)
-		}
-		for origin, column := range origins(from.table, v.table, how) {
-			if name := from.stop.columns[strings.ToLower(origin.Name)]; name != "" {
-				v.stop.columns[strings.ToLower(column.Name)] = name
-			}
-		}
-	}
-	for origin, column := range m.hidden() {
-		v.stop.columns[strings.ToLower(column.Name)] = origin.Name
-	}
-	if m.before.sent && len(m.lenders) > 0 && m.checkReveals() != nil {
-		had := slices.Concat(m.before.entry.ColumnsOf, m.before.entry.WhereOf, []tableName{m.before.name})
-		v.stop.lenders = union(v.stop.lenders, filter.Without(union(v.entry.ColumnsOf, v.entry.WhereOf), had))
-	}
-	if v.stop.waits && m.before.shadowOf != "" && m.before.shadowOf != m.byName.name { // It was only renamed to a shadow table's name.
-		v.stop.lenders = union(v.stop.lenders, []tableName{m.before.shadowOf})
-	}
-	// A table that is known to have been withheld counts from the command, wherever it has come.
-	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
-	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
-	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed
-	if isRenamedOut || v.entry.Waits != "" && (m.before.sent || replaces || isRecovered) {
-		v.stop.waits, v.stop.retests = true, v.stop.retests || v.entry.Waits == conditionMoved
-	}
-	// Behind a stop, no stream can say that a rename leaves out a column too.
-	if from != nil && from == v.previous {
-		m.byName = s.Former.under(v.table, v.entry)
-		m.before.sent, m.byName.sent = m.before.sent || from.stop.waits, m.byName.sent || v.stop.waits
-		for origin, column := range m.hidden() {
-			if !m.byName.keeps(column.Name) {
-				v.stop.columns[strings.ToLower(column.Name)] = origin.Name
-			}
-		}
-	}
-}
-
-func (v *version) needsAnswer() bool {
-	return v.lost != "" || len(v.stop.lenders)+len(v.stop.columns) > 0
-}
-
 // recall compares a table with what the former list has recorded, since the trail lacks the DDLs in between.
 // Streams have checked those up to CheckedTS, but only as far as they concern the tables that are allowed.
 func (s *resolver) recall(v *version) {
@@ -386,29 +320,6 @@ func (s *resolver) admit() error {
 	}
 	const mostAsked = 10 // One command must answer them all.
 	return cmp.Or(errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check())
-}
-
-// unanswered returns the stops that the command would pass, although the copy would lose by that what the command does not name.
-func (s *resolver) unanswered(v *version, is view) (stops []error) {
-	if !is.sent || s.HistoryLost {
-		return nil
-	}
-	for _, lender := range v.stop.lenders {
-		if !v.isAnswered && slices.Contains(union(is.entry.ColumnsOf, is.entry.WhereOf), lender) && s.rules.narrowsName(lender) {
-			stops = append(stops, is.errorf("it has got rows of %s, whose rules would narrow its copy; %s", spell(lender), is.bothOrWhole()))
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(v.stop.columns)) {
-		given := view{rules: s.given.named(is.name)}
-		switch {
-		case is.leftOut()[name] == "":
-		case !is.namesLeftOut(name) && !given.excludes(name) && !slices.ContainsFunc(given.rules, (*rule).hasList):
-			stops = append(stops, is.errHides(name, v.stop.columns[name]))
-		default:
-			s.LeftOut = append(s.LeftOut, spell(is.name)+": the columns "+name)
-		}
-	}
-	return stops
 }
 
 // print notes what the command does to a present table.

@@ -1,0 +1,166 @@
+package view
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+)
+
+// A stop is a question. A command that passes one must answer it if a copy would lose something, and the answer counts from the stop.
+
+// stop is what a copy's table would lose by the DDLs that no stream has passed, unless a command answers for it.
+type stop struct {
+	// waits says that it has rows which were not sent, or a name that is not allowed, or with retests that a condition has come to test another column.
+	waits, retests bool
+	// lenders has the tables whose rules have come to it with a partition.
+	lenders []tableName
+	// columns has those that a rename has left out, each with its name in the copy.
+	columns map[string]string
+}
+
+// noteStop sets v.stop. holder had v's name until then, or is nil.
+func (s *resolver) noteStop(v *version, m move, holder *version) {
+	from, how := v.previous, asAltered
+	if holder != nil && holder.carrier() == v {
+		from, how = holder, asCopied
+	} else if dropped := s.dropped[v.table.Id]; dropped != nil && dropped.next == v {
+		from = dropped
+	}
+	if from != nil {
+		v.stop = from.stop
+	}
+	v.stop.columns = make(map[string]string)
+	if from != nil && len(from.stop.columns) > 0 {
+		if v.isRestored {
+			maps.Copy(v.stop.columns, from.stop.columns)
+		}
+		for origin, column := range origins(from.table, v.table, how) {
+			if name := from.stop.columns[strings.ToLower(origin.Name)]; name != "" {
+				v.stop.columns[strings.ToLower(column.Name)] = name
+			}
+		}
+	}
+	for origin, column := range m.hidden() {
+		v.stop.columns[strings.ToLower(column.Name)] = origin.Name
+	}
+	if m.before.sent && len(m.lenders) > 0 && m.checkReveals() != nil {
+		had := slices.Concat(m.before.entry.ColumnsOf, m.before.entry.WhereOf, []tableName{m.before.name})
+		v.stop.lenders = union(v.stop.lenders, filter.Without(union(v.entry.ColumnsOf, v.entry.WhereOf), had))
+	}
+	if v.stop.waits && m.before.shadowOf != "" && m.before.shadowOf != m.byName.name { // It was only renamed to a shadow table's name.
+		v.stop.lenders = union(v.stop.lenders, []tableName{m.before.shadowOf})
+	}
+	// A table that is known to have been withheld counts from the command, wherever it has come.
+	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
+	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
+	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed
+	if isRenamedOut || v.entry.Waits != "" && (m.before.sent || replaces || isRecovered) {
+		v.stop.waits, v.stop.retests = true, v.stop.retests || v.entry.Waits == conditionMoved
+	}
+	// Behind a stop, no stream can say that a rename leaves out a column too.
+	if from != nil && from == v.previous {
+		m.byName = s.Former.under(v.table, v.entry)
+		m.before.sent, m.byName.sent = m.before.sent || from.stop.waits, m.byName.sent || v.stop.waits
+		for origin, column := range m.hidden() {
+			if !m.byName.keeps(column.Name) {
+				v.stop.columns[strings.ToLower(column.Name)] = origin.Name
+			}
+		}
+	}
+}
+
+func (v *version) needsAnswer() bool {
+	return v.lost != "" || len(v.stop.lenders)+len(v.stop.columns) > 0
+}
+
+// unanswered returns the stops that the command would pass, although the copy would lose by that what the command does not name.
+func (s *resolver) unanswered(v *version, is view) (stops []error) {
+	if !is.sent || s.HistoryLost {
+		return nil
+	}
+	for _, lender := range v.stop.lenders {
+		if !v.isAnswered && slices.Contains(union(is.entry.ColumnsOf, is.entry.WhereOf), lender) && s.rules.narrowsName(lender) {
+			stops = append(stops, is.errorf("it has got rows of %s, whose rules would narrow its copy; %s", spell(lender), is.bothOrWhole()))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.stop.columns)) {
+		given := view{rules: s.given.named(is.name)}
+		switch {
+		case is.leftOut()[name] == "":
+		case !is.namesLeftOut(name) && !given.excludes(name) && !slices.ContainsFunc(given.rules, (*rule).hasList):
+			stops = append(stops, is.errHides(name, v.stop.columns[name]))
+		default:
+			s.LeftOut = append(s.LeftOut, spell(is.name)+": the columns "+name)
+		}
+	}
+	return stops
+}
+
+// answered returns a version behind a stop under its own former terms, and the present rules of the lenders that its heir keeps.
+func (s *resolver) answered(v *version, heir view) view {
+	own := view{table: v.table, name: nameOf(v.table), entry: terms(v.followed), keysOnly: heir.keysOnly}
+	lent := view{table: v.table, entry: terms(heir.entry)}
+	isLender := func(name tableName) bool { return slices.Contains(v.stop.lenders, name) }
+	isOwn := func(name tableName) bool { return !isLender(name) }
+	own.entry.ColumnsOf, own.entry.WhereOf = slices.DeleteFunc(own.entry.ColumnsOf, isLender), slices.DeleteFunc(own.entry.WhereOf, isLender)
+	lent.entry.ColumnsOf, lent.entry.WhereOf = slices.DeleteFunc(lent.entry.ColumnsOf, isOwn), slices.DeleteFunc(lent.entry.WhereOf, isOwn)
+	own, lent = s.Former.narrow(own, s.Former.named(own.name)), s.rules.narrow(lent, nil)
+	own.allowed = v.stop.waits || s.Former.allows(own.name, own.entry)
+	own.rules, own.groups = append(own.rules, lent.rules...), append(own.groups, lent.groups...)
+	return own
+}
+
+// answerTo returns the present table for which a command has answered the stop that v is behind, if it has.
+func (s *resolver) answerTo(v *version) view {
+	if !v.stop.waits && len(v.stop.lenders) == 0 {
+		return view{}
+	}
+	if last := v.lastCarrier(); last != nil && last.isAnswered {
+		return s.fateOf(last).heir
+	}
+	return view{}
+}
+
+// lastCarrier returns the present table that has gone on with v's rows, or nil.
+func (v *version) lastCarrier() *version {
+	for v != nil && v.until != 0 {
+		v = v.carrier()
+	}
+	return v
+}
+
+// mend takes from a verdict what has stopped streams, if the command's rules no longer have that.
+func (s *resolver) mend(v *version, p verdict, retests bool) verdict {
+	is := s.rules.byName(v.table)
+	p.tests = slices.DeleteFunc(slices.Clone(p.tests), func(test *rule) bool {
+		isGone := !slices.ContainsFunc(s.rules.all, func(r *rule) bool { return r.picksRows() && r.body == test.body && slices.Contains(is.rules, r) })
+		return isGone && !s.isSeek && (retests || s.rules.suits(view{table: v.table, rules: []*rule{test}}) != nil)
+	})
+	if len(p.hides) == 0 {
+		return p
+	}
+	_, err := s.rules.held(v.table, &p).narrowed()
+	was := s.Former.under(v.table, cmp.Or(v.followed, noEntry))
+	p.hides = slices.DeleteFunc(slices.Clone(p.hides), func(name string) bool {
+		if v.stop.columns[name] == "" || was.excludes(name) || slices.ContainsFunc(was.entry.Aliases, func(a *catalogv1.ColumnAlias) bool { return a.Column == name && was.excludes(a.As) }) {
+			return err != nil && is.lists(name) && is.keeps(name)
+		}
+		f, last := s.fateOf(v), v.lastCarrier()
+		if last != nil && last.table == f.heir.table && f.names[name] != "" {
+			isSent := f.heir.leftOut()[f.names[name]] == ""
+			if isSent {
+				s.NewlySent = append(s.NewlySent, spell(f.heir.name)+": the column "+f.names[name]+sinceTheStop)
+			}
+			return isSent
+		}
+		if !is.excludes(name) {
+			p.lacks = union(p.lacks, []string{spell(is.name) + "." + filter.Quote(name)})
+		}
+		return false
+	})
+	return p
+}
