@@ -11,7 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
 	"github.com/fairfeed/fairfeed/internal/model/change"
-	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 )
 
 func TestARefusedKeyCanBePastedBack(t *testing.T) {
@@ -21,7 +21,7 @@ func TestARefusedKeyCanBePastedBack(t *testing.T) {
 		keys = append(keys, char, char+"k", "k"+char, "k"+char+"k")
 	}
 	for _, key := range keys {
-		shown := destination.Spell([]byte(key))
+		shown := sinkkind.Spell([]byte(key))
 		got, err := notation.ParseKey(shown)
 		if err != nil || string(got) != key || strings.HasPrefix(shown, "-") || strings.ContainsAny(shown, `'"`) {
 			t.Errorf("%q is shown as %s, and read as %q, %v", key, shown, got, err)

@@ -14,6 +14,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -274,7 +275,7 @@ var auditCases = map[string]func(*replica){
 		a := r.audit(t, t.put(1, 1), t.put(2, 9))
 		a.prove()
 		key := string(t.put(2, 9).Key)
-		if proof := a.w.Proof(); proof.MendedRows != 0 || proof.Lacks != destination.DescribeLeftOut(r.part.Name, keys.Set{{Start: key, End: keys.Next(key)}}) {
+		if proof := a.w.Proof(); proof.MendedRows != 0 || proof.Lacks != sinkkind.DescribeLeftOut(r.part.Name, keys.Set{{Start: key, End: keys.Next(key)}}) {
 			r.Fatalf("got %+v, want only the row that was left out", proof)
 		}
 	},

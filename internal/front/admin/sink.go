@@ -20,7 +20,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
-	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
 // Sinks is what the service needs of the processes that run sinks. Its errors are gRPC statuses.
@@ -257,7 +256,7 @@ func (s *Service) addSinkStatus(out *fairfeedv1.Subscription, sub *catalog.Subsc
 	}
 	defer s.warnOfSplits(out)
 	out.PassedKeys = sub.PassedKeys()
-	if lack := destination.DescribeLeftOut(sub.Name, sub.LeftOut().Intersect(sub.Ranges)); lack != "" {
+	if lack := sinkkind.DescribeLeftOut(sub.Name, sub.LeftOut().Intersect(sub.Ranges)); lack != "" {
 		addLacks(out, []string{lack}, func(text string) *fairfeedv1.Lack { return &fairfeedv1.Lack{Reason: text} })
 	}
 	worst := 0

@@ -11,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -233,5 +234,5 @@ func (w *Writer) Proof() destination.Proof {
 	for id := range w.leftOut {
 		lacked = append(lacked, w.entries[id].LeftOut.Keys(id)...)
 	}
-	return destination.Proof{Lacks: destination.DescribeLeftOut(w.part.Name, keys.NewSet(lacked...))}
+	return destination.Proof{Lacks: sinkkind.DescribeLeftOut(w.part.Name, keys.NewSet(lacked...))}
 }

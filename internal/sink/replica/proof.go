@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
@@ -23,7 +24,7 @@ func (w *writer) proof() destination.Proof {
 		}
 		lacks = append(lacks, text)
 	}
-	if lack := destination.DescribeLeftOut(w.turn.Name, KeysLeftOut(w.progress.LeftOut)); lack != "" {
+	if lack := sinkkind.DescribeLeftOut(w.turn.Name, KeysLeftOut(w.progress.LeftOut)); lack != "" {
 		add(1, lack)
 	}
 	if t, d := firstOwned(w, a.Unequal); t != nil {
