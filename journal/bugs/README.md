@@ -313,6 +313,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [A fix for topics kept an import from refilling a consumer](import-skips-a-consumers-refill.md)
 - [Full file systems hid a restore of PD](full-disk-hides-pd-restore.md)
 - [A restore of etcd made an archive a mirror](restore-makes-archive-a-mirror.md)
 - [After a restore an archive skipped the changes of the outage](archive-skips-changes-after-restore.md)

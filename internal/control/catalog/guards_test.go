@@ -11,6 +11,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/position"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -190,6 +191,17 @@ func TestAnImportKeepsATakeoversSnapshotExact(t *testing.T) {
 		}
 		_, err := w.SeekRolling(w.ctx, sub, 0, admission.Census{})
 		wantError(t, err, codes.FailedPrecondition, "wait until its snapshot is delivered")
+	}
+}
+
+// Its stored position may be past the snapshot, and only an edition makes such a position owe rows.
+func TestAnOutdatedImportRefillsAConsumerWhoseExactSnapshotWasUnacknowledged(t *testing.T) {
+	w := newShopWorld(t, fairfeedv1.SubscriptionSpec_NOW, "")
+	from := w.Acked(w.Cached("shop"), 0).TS
+	before := must(w.Seek(w.ctx, w.Cached("shop"), from, true, admission.Census{}))
+	start := must(w.Resume(w.outdatedImport(), 0, &position.Position{TS: from + 1}, before.Shape.Editions.Current()))
+	if len(start.At.Unscanned) == 0 {
+		t.Errorf("its copy gets no rows again: %+v", start)
 	}
 }
 

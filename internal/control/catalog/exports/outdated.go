@@ -151,7 +151,9 @@ func (in *Import) makeGood(now uint64) {
 }
 
 // isFindingUnseen reports whether an exact snapshot is still bringing a topic the rows that its readers already hold.
-func (in *Import) isFindingUnseen() bool { return in.head.UnseenRows == subscription.UnseenScanning }
+func (in *Import) isFindingUnseen() bool {
+	return in.head.UnseenRows == subscription.UnseenScanning && subscription.SinkKindOf(in.head).NeedsEveryRow()
+}
 
 // beginSnapshotAgain is the only refill that a seek may make of such a topic.
 func (in *Import) beginSnapshotAgain() {
