@@ -173,7 +173,7 @@ func (d *draft) setField(flags *pflag.FlagSet, folder string, name, value *yaml.
 			continue
 		}
 		if path, isFile := strings.CutPrefix(text, "@"); isFile && field.ofTables && !filepath.IsAbs(path) {
-			text = "@" + filepath.Join(folder, path)
+			text = "@" + folder + string(filepath.Separator) + path // Join would take .. back over a link.
 		}
 		err := flags.Lookup(field.flag).Value.Set(text)
 		if field.list && !field.spaced && err == nil {

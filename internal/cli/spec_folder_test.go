@@ -31,3 +31,17 @@ func TestAFolderIsReadThroughItsLinksOrNotAtAll(t *testing.T) {
 		t.Errorf("a link to a folder that is away gave %v", err)
 	}
 }
+
+func TestAFileOfRulesIsFoundAsTheSystemFindsIt(t *testing.T) {
+	all, partner := t.TempDir(), t.TempDir()
+	if err := errors.Join(
+		os.Mkdir(filepath.Join(partner, "feeds"), 0o700), os.Symlink(filepath.Join(partner, "feeds"), filepath.Join(all, "partner")),
+		os.WriteFile(filepath.Join(partner, "feeds", "p.yaml"), []byte("name: p\ntables: ['@../tables.txt']"), 0o600),
+		os.WriteFile(filepath.Join(partner, "tables.txt"), []byte("shop.orders"), 0o600), os.WriteFile(filepath.Join(all, "tables.txt"), []byte("shop.*"), 0o600),
+	); err != nil {
+		t.Fatal(err)
+	}
+	if files, err := readSpecFiles(new(cobra.Command), []string{all}); err != nil || fmt.Sprint(files["p"].spec.Tables) != "[shop.orders]" {
+		t.Errorf("got %v and %v", files["p"].draft, err)
+	}
+}

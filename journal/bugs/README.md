@@ -802,6 +802,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The command line and HTTP
 
+- [A file in a linked folder read another folder's rules](linked-folder-reads-other-rules.md)
 - [`@FILE` in a YAML file is refused, or read from another folder](rules-file-of-a-yaml-file.md)
 - [A subscription does not say that it leaves out keys among the tables](described-file-lacks-sql-keys-only.md)
 - [`apply` acts on a subscription that has changed since its plan](apply-overwrites-a-change-made-meanwhile.md)

@@ -122,6 +122,7 @@ func (t *translation) translateMySQL(rest string) string {
 	}
 	if t.addTLS(&q, "ssl-"); t.CheckpointTS != 0 {
 		q.add("adopt", "true")
+		t.note("A checkpoint does not say whether a DDL at that very time has run. If the sink stops at one that has, delete it and translate with --start-ts %d.", t.CheckpointTS+1)
 	}
 	if t.take("protocol"); t.Sink.ColumnSelectors != nil {
 		t.refuse("column-selectors: TiCDC applies them only to Kafka, so the replica has every column; if you want them, add columns to the result")
