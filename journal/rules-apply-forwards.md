@@ -50,6 +50,22 @@ A list that may need any of this begins with a byte that begins no DEFLATE strea
 | A tool's tables need no mention when a replay leaves them out | The model gave a user's table such a name | They are in the status |
 | What waits under a tool's name holds for its next table | The model, once it no longer excused that: the next online schema change stopped | It holds for that id |
 
+## Results
+
+A history takes about 15 ms of a core, and the machine was shared, so **the million that were planned have not been played.** Each run was on the code of its time, and each failure was then mended. Most are kept as seeds.
+
+| New histories | Failed | Of those, the oracle's own mistakes |
+|---|---|---|
+| 60,000 | 5 | 2 |
+| 80,000 | 10 | 1 |
+| 40,000 | 3 | 0 |
+
+So expect about one failure in 10,000 more. Most were a table or column that was missing after several DDLs behind a stop, often among tools' names. In three, an answer counted from the stop for values that had stood under a withheld name meanwhile.
+
+The model caught each of eight faults that its author planted, within 1,000 histories. **It caught only three of eight that somebody else planted.** Other tests of the package caught three more. It has no generated columns and only one condition, and seldom narrows across a flashback.
+
+The last release's own package made 3,114 lists of random histories, with 245,860 verdicts. For the times that those lists answer for, one differs: a tool's leftover table lacks a column that its original withholds. For earlier times that release guessed, and a replay now differs in about one list in 50. It sends nothing that the release's model took for secret, and has a status for all that it lacks but a column of two tools' tables. `view.TestAListOfTheLastReleaseSendsWhatItDid` has 20 of them.
+
 ## What no rule can know
 
 TiDB records where a *table's* rows come from: its id, and its partitions'. It records nothing of where a *value* comes from. `INSERT INTO orders SELECT … FROM cards` gives the same feed as an application that writes those bytes.
@@ -63,4 +79,4 @@ TiDB records where a *table's* rows come from: its id, and its partitions'. It r
 
 - Every `!` rule and every rule for columns or rows now has all of a part's rows pass through one puller, and hides the keys in its positions.
 - Readers of events get the rows of an admitted table, and not its changes from before the command.
-- The package grew. The plan was to delete code, but verdicts, turns and former lists take more than the guesses did.
+- The package grew from about 2,600 lines to 3,700. The plan was to delete code, but verdicts, turns and former lists take more than the guesses did.

@@ -68,6 +68,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [Ordinary DDL of a table with a tool's name stops a subscription that withholds](tools-names-stop-ordinary-ddl.md)
 
 ### Security
 
@@ -897,6 +898,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a condition has moved, a seek can make a tool's leftover table wait](leftover-table-waits-after-a-seek.md)
 - [A change did not say that a destination keeps what it withholds](change-hides-what-a-destination-keeps.md)
 - [Any table passed if it was swapped in under a tool's names](any-table-passes-as-a-tools.md)
+- [A new rule for a name that had just been renamed let its values out](narrowing-misses-a-later-rename.md)
+- [The upgrade's `--new-tables '*.*'` outlived a later rule that withholds](upgrade-lets-copies-out.md)
+- [After the upgrade, a replay left out a dropped column of a table that was sent whole](upgraded-replay-loses-dropped-column.md)
 - [A condition moved to another column of its name, and sent the withheld rows](condition-moves-to-another-column.md)
 - [An epoch just before a rescan's showed an Iceberg table empty](epoch-before-the-rescan-empties-a-table.md)
 - [A replay sent a table that had waited, under a name that was admitted later](replay-sends-a-table-that-waited.md)

@@ -404,4 +404,8 @@ func TestRulesOfTheLastReleaseGetAList(t *testing.T) {
 	})
 	n.commit(onlineAlter("cards", "id, pan", "ADD a INT") + "; INSERT INTO _notes_old VALUES (77); CREATE TABLE later SELECT 'comes' AS note")
 	n.expect(`consume`, `{"n":77}`, "comes")
+	// There, this rule would have had new tables wait.
+	n.expect(`sub change --force --add-table '!shop.later'`)
+	n.commit("CREATE TABLE backup SELECT * FROM cards")
+	n.expect(`consume; sub describe`, "shop.backup")
 }

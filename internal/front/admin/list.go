@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -49,9 +48,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 	if err != nil {
 		return nil, err
 	}
-	if given := change.NewTables.GetRules(); former.AdmitsByOldRule() && (change.NewTables == nil || len(given) > 0 && !slices.Contains(given, "")) {
-		change.NewTables = &fairfeedv1.Rules{Rules: slices.Concat(filter.EveryTable, given)}
-	}
+	isUpgraded := admitAsBefore(change, sub, former)
 	acked, changed := s.cfg.Catalog.Progress(sub), change.RulesFor(sub)
 	rules, err := s.checkRules(ctx, changed, sub.Rules(), acked.Slowest().TS)
 	if err != nil {
@@ -70,6 +67,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 		return nil, err
 	}
 	command.Given, command.IsExact = view.Spec(change.Given(sub)), sub.Snapshot && !sub.Rolling && acked.Slowest().TS <= sub.StartTS && acked.OwesRows()
+	command.IsUpgraded = isUpgraded
 	resolved, err := rules.Resolve(trail, command)
 	if err != nil {
 		return nil, invalidIf(err)

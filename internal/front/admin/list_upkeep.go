@@ -3,11 +3,14 @@ package admin
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 const listUpkeepInterval = 5 * time.Second
@@ -69,4 +72,22 @@ func (s *Service) upgradeRules(ctx context.Context, sub *catalog.Subscription) e
 		s.cfg.Logger.Info("listed a subscription's tables, and set its new_tables to *.*", "subscription", sub.Name)
 	}
 	return err
+}
+
+// admitAsBefore has new tables come under rules of the last release for as long as they would have there, unless a change says otherwise.
+// It reports whether the changed rules have "*.*" only for that.
+func admitAsBefore(change *catalog.Change, sub *catalog.Subscription, former *view.Rules) bool {
+	given, had := change.NewTables.GetRules(), sub.Rules().NewTables
+	isSaid := change.NewTables != nil && (len(given) == 0 || slices.Contains(given, "") || slices.ContainsFunc(given, filter.IsEveryTable))
+	switch isOperators := slices.ContainsFunc(had, filter.IsEveryTable) && !former.IsUpgraded(); {
+	case isSaid || !former.AdmitsByOldRule() && !former.IsUpgraded():
+		return false
+	case !isOperators && view.WithheldByOldRule(view.Spec(change.RulesFor(sub))):
+		change.NewTables = &fairfeedv1.Rules{Rules: slices.Concat([]string{""}, filter.Without(had, filter.EveryTable), given)}
+		return false
+	case former.AdmitsByOldRule():
+		change.NewTables = &fairfeedv1.Rules{Rules: slices.Concat(filter.EveryTable, given)}
+		return !isOperators
+	}
+	return true
 }

@@ -152,6 +152,14 @@ func TestAListOfTheLastReleaseSendsWhatItDid(t *testing.T) {
 	})
 }
 
+func TestAReplayBeforeAReleasedListHasTheDroppedColumnsOfAWholeTable(t *testing.T) {
+	spec, listed := specOf("||!shop.cards"), &catalogv1.ListedTable{Name: joinName("shop", "t"), Listed: true, Id: 1}
+	spec.List = must(compress(nil, &catalogv1.AllowList{SinceTs: 3, Ts: 3, Tables: []*catalogv1.ListedTable{listed}}))
+	if sent, _ := sentAt(must(Parse(spec)), stepsOf("> 1 t a b; 1 t a b > 1 t a"), 1); sent != "t(a b)" {
+		t.Errorf("it sends %s", sent)
+	}
+}
+
 func withLineage(spec Spec, lineage *catalogv1.Lineage) *Rules {
 	var encoded bytes.Buffer
 	compressor := must(flate.NewWriter(&encoded, flate.BestSpeed))

@@ -35,6 +35,7 @@ func IsMarked(list []byte) bool { return len(list) > 0 && list[0] >= lenientMark
 // list is a decoded AllowList, whose fields say more.
 type list struct {
 	since, ts, commandTS, trustedTS, openTS, scansUntilTS uint64
+	isUpgraded                                            bool
 
 	byName  map[tableName]*catalogv1.ListedTable
 	byID    map[int64]*catalogv1.ListedTable
@@ -74,6 +75,7 @@ func listOf(stored *catalogv1.AllowList) (*list, error) {
 	l := newList()
 	l.since, l.ts, l.commandTS, l.trustedTS = stored.SinceTs, stored.Ts, stored.CommandTs, stored.TrustedTs
 	l.openTS, l.scansUntilTS, l.former, l.origin = stored.OpenTs, stored.ScansUntilTs, stored.Former, stored.Origin
+	l.isUpgraded = stored.IsUpgraded
 	for _, entry := range stored.Tables {
 		l.add(entry)
 	}
@@ -95,7 +97,7 @@ func (l *list) add(entry *catalogv1.ListedTable) {
 func (l *list) proto() *catalogv1.AllowList {
 	stored := &catalogv1.AllowList{
 		SinceTs: l.since, Ts: l.ts, CommandTs: l.commandTS, TrustedTs: l.trustedTS, OpenTs: l.openTS, ScansUntilTs: l.scansUntilTS,
-		Former: l.former, Origin: l.origin, Awaited: slices.Sorted(maps.Keys(l.awaited)),
+		IsUpgraded: l.isUpgraded, Former: l.former, Origin: l.origin, Awaited: slices.Sorted(maps.Keys(l.awaited)),
 		Tables: slices.SortedFunc(maps.Values(l.byName), func(a, b *catalogv1.ListedTable) int { return strings.Compare(a.Name, b.Name) }),
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.past)) {

@@ -614,6 +614,8 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a column has an excluded name behind a stop":      2066314,
 		"a tool renames a column back behind a stop":       2068429,
 		"a table is altered under a shadow table's name":   2071545,
+		"a column stays out for a name that it has had":    3011085,
+		"a table gets the name of another's leftover":      3029393,
 		"a sent table is renamed to a shadow table's name": 525,
 		"a listed table has a shadow table's name":         firstMovingSeed + 124,
 	} {

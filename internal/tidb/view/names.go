@@ -42,6 +42,10 @@ func isToolsTable(name tableName) bool {
 	return strings.Contains(name, "\x00_") && toolsTable.MatchString(name)
 }
 
+func isLeftoverOf(name, original tableName) bool {
+	return leftover.MatchString(name) && findOriginal(name, func(other tableName) bool { return other == original }) != ""
+}
+
 // originalOf returns the table for which a tool would use that name, or "". A name that a rule has is no tool's.
 func (r *Rules) originalOf(name tableName) tableName {
 	if !isToolsTable(name) || r.excludesByName(name) || len(r.plain[name]) > 0 {

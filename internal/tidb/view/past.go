@@ -56,7 +56,7 @@ func (s *resolver) narrows() bool {
 
 // carrier returns the version that goes on with v's rows, or nil.
 func (v *version) carrier() *version {
-	if v.replacement != nil && (v.next == nil || leftover.MatchString(nameOf(v.next.table))) {
+	if v.replacement != nil && (v.next == nil || isLeftoverOf(nameOf(v.next.table), nameOf(v.table))) {
 		return v.replacement
 	}
 	return v.next
@@ -275,7 +275,7 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 	}
 	for _, column := range own.allColumns() {
 		name := strings.ToLower(column.Name)
-		isGone := isBlind && f.heir.table != nil && f.names[name] == "" && slices.Contains(v.table.Columns, column)
+		isGone := isBlind && f.heir.table != nil && (v.guessed == nil || len(f.heir.leftOut()) > 0) && f.names[name] == "" && slices.Contains(v.table.Columns, column)
 		if (f.hidden[name] || isGone || guessed[name] != "") && !slices.Contains(p.hides, name) {
 			hidden[name] = name
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
@@ -134,6 +135,10 @@ func TestACommandAnswersForAllThatACopyWouldLose(t *testing.T) {
 		"the column is listed":        {"shop.t: a, b", renamed, "1 shop.t: a, x", "t(a x) u(d)"},
 		"the column is left out":      {"shop.t: a, b", renamed, "1 shop.t: a, b;!x", "t(a) u(d)"},
 		"a rule only matches a name":  {"", "> 1 t a; 1 t a > 1 yard.t a", "1 ||shop.t*", "would be dropped"},
+		"a column's former name":      {"", renamed, "1 !b", `"x", which was "b", would not be left out`},
+		"both of its names":           {"", renamed, "1 !b, !x", "t(a c) u(d)"},
+		"a table's former name":       {"", "> 1 t a; 1 t a > 1 u a", "1 ||!shop.t", "it was shop.t"},
+		"that name, in a condition":   {"", "> 1 t a; 1 t a > 1 u a", "1 |shop.t: a = 1", "it was shop.t"},
 		"a name like a tool's stays":  {"", tools, "1 ||!shop.cards", "_t_old(y) t(a b)"},
 		"a tool's copy is asked for":  {"", "> 1 cards id c, > 2 _cards_new id x", "1 ||!shop.cards", "a tool's copy of shop.cards"},
 		"a copy with a condition":     {"", "> 1 t a b, > 2 u a b", "1 |shop.t: a = 1;b = 0", "every column of shop.t"},
@@ -186,6 +191,13 @@ func TestRulesThatHaveGoneNarrowUntilTheirTimeIsCollected(t *testing.T) {
 	if spec.List = must(rules.Forget()); IsMarked(spec.List) || must(Parse(spec)).Narrows() {
 		t.Error("they still narrow")
 	}
+}
+
+func TestATruncationOfAListedTableWithAShadowsNameStopsNoStream(t *testing.T) {
+	steps := stepsOf("> 1 t a, > 2 _t_new y; 2 _t_new y > 3 _t_new y")
+	rules := must(played("", steps[:1], "1 ||!shop.tmp*"))
+	steps[1].TS = rules.SettledTS() + 1
+	testtool.KnownIssue(t, "tools-names-stop-ordinary-ddl", rules.Check(steps[1]))
 }
 
 func TestOnlyAnAnswerTakesAConditionToAnotherColumn(t *testing.T) {

@@ -29,6 +29,8 @@ type Command struct {
 	HasSink bool
 	// IsExact says that a stream has yet to finish an exact snapshot, whose rows are from before the command.
 	IsExact bool
+	// IsUpgraded says that the rules have "*.*" for new tables only from the upgrade.
+	IsUpgraded bool
 	// HorizonTS is the earliest time for which the store has its history.
 	HorizonTS uint64
 }
@@ -119,6 +121,10 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 		return Resolution{}, err
 	}
 	l := s.makeList(awaited)
+	if err := s.checkRenamed(); err != nil {
+		return Resolution{}, err
+	}
+	l.isUpgraded = s.IsUpgraded || s.isSeek && s.Former.list.isUpgraded
 	known := s.Former.list.lacks()
 	for what, until := range l.lacks() {
 		if until > known[what] {
@@ -337,6 +343,8 @@ func (s *resolver) print(v *version, was, is view) {
 		s.Admits = s.Admits || !v.isAnswered && !was.sent && s.Former.tables().Matches(splitName(is.name))
 	case what != "":
 		s.NewlySent = append(s.NewlySent, name+": "+what+since)
+	case v.isAnswered && v.stop.waits:
+		s.NewlySent = append(s.NewlySent, is.describe()+since)
 	}
 	switch what := was.reveals(is); {
 	case !is.sent && v.lost != "":

@@ -239,6 +239,15 @@ func (r *Rules) AdmitsByOldRule() bool {
 	return r.isLenient && !r.withholds && (len(filter.Barred(r.spec.Tables)) > 0 || slices.ContainsFunc(r.all, (*rule).narrows))
 }
 
+// IsUpgraded reports whether the rules let every new table in only because the upgrade has given them "*.*".
+func (r *Rules) IsUpgraded() bool { return r.list.isUpgraded }
+
+// WithheldByOldRule reports whether valid rules would have kept new tables waiting in catalog format 4 too.
+func WithheldByOldRule(spec Spec) bool {
+	rules, err := parse(spec, true)
+	return err == nil && rules.withholds
+}
+
 func (r *Rules) with(l *list) *Rules {
 	rules := *r
 	rules.list = l

@@ -100,6 +100,36 @@ func (s *resolver) unanswered(v *version, is view) (stops []error) {
 	return stops
 }
 
+// checkRenamed refuses a new rule that withholds a table or a column by a name that it had on the trail, if its present name would send it.
+func (s *resolver) checkRenamed() error {
+	if s.isSeek || !s.narrows() {
+		return nil
+	}
+	for _, v := range s.ended {
+		name, f := nameOf(v.table), s.fateOf(v)
+		if !f.heir.sent || isToolsTable(name) || f.heir.name != name && s.givesByName(f.heir.name) {
+			continue
+		}
+		own := &fate{hidden: make(map[string]bool), names: f.names}
+		own.addNew(s.Former.byName(v.table), s.rules.byName(v.table))
+		isMoved := s.rules.excludes(name) && !s.Former.bars(name) || !within(view{rules: own.tests}.conditions(), f.heir.conditions())
+		for _, column := range slices.Sorted(maps.Keys(own.hidden)) {
+			last := f.names[column]
+			if !own.hidden[column] || last == "" || f.heir.leftOut()[last] != "" || f.heir.lists(last) {
+				continue
+			}
+			if isMoved = true; f.heir.name == name {
+				return f.heir.errorf("its column %q, which was %q, would not be left out; %s", last, column, columnRemedy)
+			}
+		}
+		if isMoved && f.heir.name != name {
+			return f.heir.errorf("it was %s, and the rules for that name would not hold for it; give it such rules too, or %s%s to send it as it is, or %s",
+				spell(name), remedy, tableFlag("--add-table", f.heir.name), tableFlag("--remove-table", f.heir.name))
+		}
+	}
+	return nil
+}
+
 // answered returns a version behind a stop under its own former terms, and the present rules of the lenders that its heir keeps.
 func (s *resolver) answered(v *version, heir view) view {
 	own := view{table: v.table, name: nameOf(v.table), entry: terms(v.followed), keysOnly: heir.keysOnly}
@@ -147,6 +177,9 @@ func (s *resolver) mend(v *version, p verdict, retests bool) verdict {
 	was := s.Former.under(v.table, cmp.Or(v.followed, noEntry))
 	p.hides = slices.DeleteFunc(slices.Clone(p.hides), func(name string) bool {
 		if v.stop.columns[name] == "" || was.excludes(name) || slices.ContainsFunc(was.entry.Aliases, func(a *catalogv1.ColumnAlias) bool { return a.Column == name && was.excludes(a.As) }) {
+			if v.stop.columns[name] != "" && !was.excludes(name) && !is.excludes(name) {
+				p.lacks = union(p.lacks, []string{spell(is.name) + "." + filter.Quote(name)})
+			}
 			return err != nil && is.lists(name) && is.keeps(name)
 		}
 		f, last := s.fateOf(v), v.lastCarrier()

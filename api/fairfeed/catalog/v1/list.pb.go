@@ -154,7 +154,9 @@ type AllowList struct {
 	// If its rules withhold nothing: since when none have.
 	OpenTs uint64 `protobuf:"varint,12,opt,name=open_ts,json=openTs,proto3" json:"open_ts,omitempty"`
 	// Streams scan what the commands up to then have newly sent, since an exact snapshot would have missed that.
-	ScansUntilTs  uint64 `protobuf:"varint,13,opt,name=scans_until_ts,json=scansUntilTs,proto3" json:"scans_until_ts,omitempty"`
+	ScansUntilTs uint64 `protobuf:"varint,13,opt,name=scans_until_ts,json=scansUntilTs,proto3" json:"scans_until_ts,omitempty"`
+	// The upgrade from format 4 has put *.* among its rules for new tables, and no operator.
+	IsUpgraded    bool `protobuf:"varint,14,opt,name=is_upgraded,json=isUpgraded,proto3" json:"is_upgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *AllowList) GetScansUntilTs() uint64 {
 		return x.ScansUntilTs
 	}
 	return 0
+}
+
+func (x *AllowList) GetIsUpgraded() bool {
+	if x != nil {
+		return x.IsUpgraded
+	}
+	return false
 }
 
 type FormerList struct {
@@ -757,7 +766,7 @@ var File_fairfeed_catalog_v1_list_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xd9\x04\n" +
+	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xfa\x04\n" +
 	"\tAllowList\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x19\n" +
 	"\bsince_ts\x18\x02 \x01(\x04R\asinceTs\x128\n" +
@@ -776,7 +785,9 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	" \x03(\v2\x1f.fairfeed.catalog.v1.FormerListR\x06former\x12=\n" +
 	"\x06origin\x18\v \x01(\x0e2%.fairfeed.catalog.v1.AllowList.OriginR\x06origin\x12\x17\n" +
 	"\aopen_ts\x18\f \x01(\x04R\x06openTs\x12$\n" +
-	"\x0escans_until_ts\x18\r \x01(\x04R\fscansUntilTs\"H\n" +
+	"\x0escans_until_ts\x18\r \x01(\x04R\fscansUntilTs\x12\x1f\n" +
+	"\vis_upgraded\x18\x0e \x01(\bR\n" +
+	"isUpgraded\"H\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vORIGIN_OPEN\x10\x01\x12\x15\n" +
