@@ -9,6 +9,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - An OpenSearch sink once gave its reader nothing for 100 s.
 - In one of three runs of `pullers-fail.yaml`, a Go consumer of scattered keys [lagged 5.1 s](final-runs.md).
 
+## Sinks
+
+- A replica does not record its store. So `adopt=true` takes the table of another store's paused subscription, if this store has had one of the same name.
+
 ## Following the store
 
 - `KvScanLock` fails on the in-memory locks of commits in flight. The stand-in has none, so only a unit test meets them.

@@ -10,6 +10,7 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -86,8 +87,14 @@ func (c redisCase) keepDeletesBehindAnOpenTransaction() {
 	}
 }
 
-// A rename that has no diff comes after a later row of its table.
-func (c redisCase) sendARowAheadOfItsRename() {
+func (c redisCase) sendARowAheadOfItsRename() { check(c.t, c.renameBehindARow(false)) }
+
+func (c redisCase) dieBetweenARowAndItsRename() {
+	testtool.KnownIssue(c.t, "dead-owners-rows-ahead-of-a-rename", c.renameBehindARow(true))
+}
+
+// renameBehindARow has a rename that has no diff come after a later row of its table.
+func (c redisCase) renameBehindARow(ownerDies bool) error {
 	part, before, after, ahead := sinktest.Part(1), sinktest.Table(1, "a"), sinktest.Table(1, "b"), sinktest.Row(1, 1, "", 9)
 	var owed keys.Set
 	sinktest.Owe(&part, func() keys.Set { return owed })
@@ -101,7 +108,9 @@ func (c redisCase) sendARowAheadOfItsRename() {
 		w.Begin(epoch)
 		err := w.Define(sinktest.Listing(before))
 		if err == nil && tries == 0 {
-			err = w.put(ahead)
+			if check(c.t, w.put(ahead)); ownerDies {
+				continue
+			}
 		}
 		if err == nil {
 			err = w.Define(rename)
@@ -120,8 +129,9 @@ func (c redisCase) sendARowAheadOfItsRename() {
 		}
 	}
 	if got := c.redis.keys("k:*"); !slices.Equal(got, []string{"k:b:1"}) {
-		c.t.Errorf("Redis has %q", got)
+		return fmt.Errorf("the keys are %q", got)
 	}
+	return nil
 }
 
 func (c redisCase) replaceAKey() {

@@ -30,7 +30,7 @@ func TestRedis(t *testing.T) {
 		"ahead": redisCase.sendARowAheadOfItsRename, "rekeyed": redisCase.replaceAKey, "widened": redisCase.widenOneTableAndNarrowAnother,
 		"passed": redisCase.sweepWhereChangesHavePassedBy, "crammed": redisCase.invalidateWhileFull, "respelled": redisCase.spellThePatternOtherwise,
 		"refusals": redisCase.mendManyRefusedRows, "large": redisCase.verifyLargeRowsAfterDDLs, "archived": redisCase.stayAnArchive,
-		"rerouted": redisCase.routeInASnapshot, "narrowed": redisCase.narrowDuringASwap,
+		"rerouted": redisCase.routeInASnapshot, "narrowed": redisCase.narrowDuringASwap, "orphaned": redisCase.dieBetweenARowAndItsRename,
 		"encrypted": func(c redisCase) { c.speakTLS(secrets) },
 	} {
 		each.run(name, func(t *testing.T) {
