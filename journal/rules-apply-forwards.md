@@ -62,7 +62,7 @@ A history takes about 15 ms of a core, and the machine was shared, so **the mill
 
 So expect about one failure in 10,000 more. Most were a table or column that was missing after several DDLs behind a stop, often among tools' names. In three, an answer counted from the stop for values that had stood under a withheld name meanwhile.
 
-The model caught each of eight faults that its author planted, within 1,000 histories. **It caught only three of eight that somebody else planted.** Other tests of the package caught three more. It has no generated columns and only one condition, and seldom narrows across a flashback.
+The model caught each of eight faults that its author planted, within 1,000 histories. **It caught only three of eight that somebody else planted.** Other tests of the package caught three more, and the last two have got tests. It has no generated columns and only one condition, and seldom narrows across a flashback. That tester also found [seven faults](bugs/narrowing-misses-a-later-rename.md) in half an hour, five of them leaks, so the model's store lacks statements that matter: above all, one `ALTER` that drops a column and adds another.
 
 The last release's own package made 3,114 lists of random histories, with 245,860 verdicts. For the times that those lists answer for, one differs: a tool's leftover table lacks a column that its original withholds. For earlier times that release guessed, and a replay now differs in about one list in 50. It sends nothing that the release's model took for secret, and has a status for all that it lacks but a column of two tools' tables. `view.TestAListOfTheLastReleaseSendsWhatItDid` has 20 of them.
 

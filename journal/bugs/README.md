@@ -902,6 +902,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A new rule for a name that had just been renamed let its values out](narrowing-misses-a-later-rename.md)
 - [The upgrade's `--new-tables '*.*'` outlived a later rule that withholds](upgrade-lets-copies-out.md)
 - [After the upgrade, a replay left out a dropped column of a table that was sent whole](upgraded-replay-loses-dropped-column.md)
+- [A listed new column let out the one that the same `ALTER` dropped](added-column-vouches-for-dropped-one.md)
+- [A column that was dropped before its table's rename escaped the new name's rule](column-dropped-before-rename-is-sent.md)
+- [A copy passed once its original had changed or gone](copy-guard-forgets-the-originals-past.md)
 - [A condition moved to another column of its name, and sent the withheld rows](condition-moves-to-another-column.md)
 - [An epoch just before a rescan's showed an Iceberg table empty](epoch-before-the-rescan-empties-a-table.md)
 - [A replay sent a table that had waited, under a name that was admitted later](replay-sends-a-table-that-waited.md)

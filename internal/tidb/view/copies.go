@@ -40,7 +40,8 @@ func (s suspect) isRevealedBy(v view, isNew bool) bool {
 	return !s.sent || len(columns)+len(conditions) > 0
 }
 
-func (f *copyFinder) add(r *Rules, was, is view, wasExcluded bool) {
+// add takes a present table. If it has ended, it counts only as an original, and only if a rule for it is new.
+func (f *copyFinder) add(r *Rules, was, is view, wasExcluded, hasEnded bool) {
 	isExcluded := r.excludes(is.name) && (!isToolsTable(is.name) || r.excludesByName(is.name))
 	if !r.withholds || !is.sent && !isExcluded || len(is.table.Columns) == 0 {
 		return
@@ -56,13 +57,16 @@ func (f *copyFinder) add(r *Rules, was, is view, wasExcluded bool) {
 		defer func() { f.kinds[kind] = true }()
 		return !f.kinds[kind]
 	}
-	if is.sent && !r.singlesOut(is.name) && (isToolsTable(is.name) || isFirst("copy", !was.sent)) {
+	if is.sent && !hasEnded && !r.singlesOut(is.name) && (isToolsTable(is.name) || isFirst("copy", !was.sent)) {
 		f.unnamed = append(f.unnamed, suspect{is, !was.sent, was})
 	}
 	if !isExcluded && len(is.rules) == 0 {
 		return
 	}
 	isNew := isExcluded && !wasExcluded || is.sent && (!was.sent || was.reveals(is) != "")
+	if hasEnded && !isNew {
+		return
+	}
 	if isNew {
 		f.narrowed[is.name] = is
 	}

@@ -174,7 +174,7 @@ func (r *Rules) replay(former *Rules, trail Trail, isBlind bool) *Rules {
 	}
 	for _, v := range s.last {
 		is := r.At(s.end).of(v.table)
-		s.copies.add(r, former.under(v.table, is.entry), is, former.bars(is.name))
+		s.copies.add(r, former.under(v.table, is.entry), is, former.bars(is.name), false)
 	}
 	l := *r.list
 	l.since, l.verdicts = s.start, maps.Clone(l.verdicts)

@@ -36,11 +36,16 @@ type fate struct {
 	heir      view
 	names     map[string]string
 	keepsRows bool
+	// mayBe has the columns of heir that may have each one's values, and tables the names that it has on the way there.
+	mayBe  map[string][]string
+	tables []tableName
 }
 
 // byName returns a table under just the rules of its name.
-func (r *Rules) byName(table *fairfeedv1.Table) view {
-	return r.narrow(view{table: table, name: nameOf(table), entry: noEntry, keysOnly: r.spec.KeysOnly}, r.named(nameOf(table)))
+func (r *Rules) byName(table *fairfeedv1.Table) view { return r.asNamed(table, nameOf(table)) }
+
+func (r *Rules) asNamed(table *fairfeedv1.Table, name tableName) view {
+	return r.narrow(view{table: table, name: name, entry: noEntry, keysOnly: r.spec.KeysOnly}, r.named(name))
 }
 
 // narrows reports whether the command has any rule that may withhold what the former ones did not.
@@ -81,13 +86,13 @@ func (s *resolver) fateOf(v *version) *fate {
 	if v.fate != nil {
 		return v.fate
 	}
-	f, is := &fate{hidden: make(map[string]bool), names: make(map[string]string)}, s.rules.byName(v.table)
+	f, is := &fate{hidden: make(map[string]bool), names: make(map[string]string), mayBe: make(map[string][]string)}, s.rules.byName(v.table)
 	if v.until == 0 {
 		if is = s.rules.At(s.end).of(v.table); is.verdict().table == tableAllowed {
 			f.heir, f.keepsRows = is, true
 		}
 		for _, name := range columnNames(v.table) {
-			f.names[name] = name
+			f.names[name], f.mayBe[name] = name, []string{name}
 		}
 	} else {
 		v.fate = f
@@ -96,6 +101,13 @@ func (s *resolver) fateOf(v *version) *fate {
 	f.isExcluded = f.isExcluded || s.rules.excludes(is.name) && !s.Former.bars(is.name) || s.rules.excludesByName(is.name) && !s.Former.excludesByName(is.name)
 	if f.addNew(s.Former.byName(v.table), s.rules.byName(v.table)); narrowsMore(is.entry) || is.shadowOf != "" {
 		f.addNew(s.Former.under(v.table, is.entry), is)
+	}
+	for _, name := range f.tables { // A column that has gone is judged by the table's later names too.
+		later := &fate{hidden: make(map[string]bool)}
+		later.addNew(s.Former.asNamed(v.table, name), s.rules.asNamed(v.table, name))
+		for column, isHidden := range later.hidden {
+			f.hidden[column] = f.hidden[column] || isHidden && f.names[column] == ""
+		}
 	}
 	return f
 }
@@ -136,6 +148,7 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 	follow := func(later *version, how pairing) {
 		theirs := s.fateOf(later)
 		narrow(later, how)
+		f.tables = union(append(f.tables, nameOf(later.table)), theirs.tables)
 		if f.heir.table != nil || theirs.heir.table == nil {
 			return
 		}
@@ -143,8 +156,9 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 		staysSent := later.until == 0 || s.rules.tables().Matches(splitName(name)) && !isToolsTable(name)
 		f.heir, f.keepsRows = theirs.heir, theirs.keepsRows && staysSent && within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(later.table))
 		for origin, column := range origins(v.table, later.table, how) {
-			if sameName(origin, column) || later == v.next && sameID(origin, column) || origin.Position == column.Position {
-				f.names[strings.ToLower(origin.Name)] = theirs.names[strings.ToLower(column.Name)]
+			name, next := strings.ToLower(origin.Name), strings.ToLower(column.Name)
+			if f.mayBe[name] = union(f.mayBe[name], theirs.mayBe[next]); sameName(origin, column) || later == v.next && sameID(origin, column) {
+				f.names[name] = theirs.names[next]
 			}
 		}
 	}

@@ -104,6 +104,8 @@ func TestWhatAStreamSendsOfThePast(t *testing.T) {
 		"a rule that is tidied":              {"!b, !c", shorn, []string{"1 !b"}, "t(a)", ""},
 		"every rule goes":                    {"!b, !c", shorn, []string{"3 |"}, "t(a)", ""},
 		"a rule that has come and gone":      {"", shorn, []string{"3 !b", "4 |"}, "t(a c) v(id e)", ""},
+		"a listed column takes its place":    {"", "> 1 t a b; > 2 v id; 1 t a b > 1 t a x=3", []string{"1 shop.t: a, x"}, "t(a) v(id)", ""},
+		"a column goes before a rename":      {"", "> 1 t a b; > 2 v id; 1 t a b > 1 t a; 1 t a > 1 u a", []string{"1 shop.u: a"}, "t(a) v(id)", "shop.t.b"},
 		"a secret that is renamed":           {"", "> 1 t a b; > 2 v id; 1 t a b > 1 t a x", []string{"3 !x"}, "t(a) v(id)", "shop.t.b"},
 		"a listed column that is renamed":    {"", "> 1 t a b c; > 2 v id; 1 t a b c > 1 t a x c", []string{"1 shop.t: a, x"}, "t(a b) v(id)", ""},
 		"a table that waited, under a name that was admitted later": {
@@ -130,20 +132,23 @@ func TestWhatAStreamSendsOfThePast(t *testing.T) {
 func TestACommandAnswersForAllThatACopyWouldLose(t *testing.T) {
 	const renamed, tools = "> 1 t a b c, > 2 u d; 1 t a b c > 1 t a x c", "> 1 t a b, > 2 cards id c, > 3 _t_old y; 3 _t_old y > 4 _t_old y"
 	for name, c := range map[string]struct{ rules, steps, command, want string }{
-		"another table is added":      {"shop.t: a, b", renamed, "1 shop.t: a, b||yard.v", `"x", which was "b"`},
-		"a seek passes the column":    {"shop.t: a, b", renamed, "1 ", `"x", which was "b"`},
-		"the column is listed":        {"shop.t: a, b", renamed, "1 shop.t: a, x", "t(a x) u(d)"},
-		"the column is left out":      {"shop.t: a, b", renamed, "1 shop.t: a, b;!x", "t(a) u(d)"},
-		"a rule only matches a name":  {"", "> 1 t a; 1 t a > 1 yard.t a", "1 ||shop.t*", "would be dropped"},
-		"a column's former name":      {"", renamed, "1 !b", `"x", which was "b", would not be left out`},
-		"both of its names":           {"", renamed, "1 !b, !x", "t(a c) u(d)"},
-		"a table's former name":       {"", "> 1 t a; 1 t a > 1 u a", "1 ||!shop.t", "it was shop.t"},
-		"that name, in a condition":   {"", "> 1 t a; 1 t a > 1 u a", "1 |shop.t: a = 1", "it was shop.t"},
-		"a name like a tool's stays":  {"", tools, "1 ||!shop.cards", "_t_old(y) t(a b)"},
-		"a tool's copy is asked for":  {"", "> 1 cards id c, > 2 _cards_new id x", "1 ||!shop.cards", "a tool's copy of shop.cards"},
-		"a copy with a condition":     {"", "> 1 t a b, > 2 u a b", "1 |shop.t: a = 1;b = 0", "every column of shop.t"},
-		"a copy that counts as new":   {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.*", "every column of shop.t"},
-		"copies that a pattern names": {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.u*", "u(a b)"},
+		"another table is added":           {"shop.t: a, b", renamed, "1 shop.t: a, b||yard.v", `"x", which was "b"`},
+		"a seek passes the column":         {"shop.t: a, b", renamed, "1 ", `"x", which was "b"`},
+		"the column is listed":             {"shop.t: a, b", renamed, "1 shop.t: a, x", "t(a x) u(d)"},
+		"the column is left out":           {"shop.t: a, b", renamed, "1 shop.t: a, b;!x", "t(a) u(d)"},
+		"a rule only matches a name":       {"", "> 1 t a; 1 t a > 1 yard.t a", "1 ||shop.t*", "would be dropped"},
+		"a column's former name":           {"", renamed, "1 !b", `"x", which was "b", would not be left out`},
+		"both of its names":                {"", renamed, "1 !b, !x", "t(a c) u(d)"},
+		"a table's former name":            {"", "> 1 t a; 1 t a > 1 u a b", "1 ||!shop.t", "it was shop.t"},
+		"that name, in a condition":        {"", "> 1 t a; 1 t a > 1 u a b", "1 |shop.t: a = 1", "it was shop.t"},
+		"a converted column's former name": {"", "> 1 t a b; 1 t a b > 1 t a x=3", "1 !b", `"x", which was "b", would not be left out`},
+		"a copy of an earlier shape":       {"", "> 1 t a b, > 2 u a b; 1 t a b > 1 t a b c", "1 ||!shop.t", "every column of shop.t"},
+		"a copy of a dropped table":        {"", "> 1 t a b, > 2 u a b; 1 t a b >", "1 ||!shop.t", "every column of shop.t"},
+		"a name like a tool's stays":       {"", tools, "1 ||!shop.cards", "_t_old(y) t(a b)"},
+		"a tool's copy is asked for":       {"", "> 1 cards id c, > 2 _cards_new id x", "1 ||!shop.cards", "a tool's copy of shop.cards"},
+		"a copy with a condition":          {"", "> 1 t a b, > 2 u a b", "1 |shop.t: a = 1;b = 0", "every column of shop.t"},
+		"a copy that counts as new":        {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.*", "every column of shop.t"},
+		"copies that a pattern names":      {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.u*", "u(a b)"},
 	} {
 		steps := stepsOf(c.steps)
 		rules, err := played(c.rules, steps, c.command)
@@ -198,6 +203,15 @@ func TestATruncationOfAListedTableWithAShadowsNameStopsNoStream(t *testing.T) {
 	rules := must(played("", steps[:1], "1 ||!shop.tmp*"))
 	steps[1].TS = rules.SettledTS() + 1
 	testtool.KnownIssue(t, "tools-names-stop-ordinary-ddl", rules.Check(steps[1]))
+}
+
+// A flashback takes the last column id back, so the id that a column has now may have been another's.
+func TestANarrowingGoesBackThroughAFlashback(t *testing.T) {
+	steps := stepsOf("> 1 t a b=2 c=3; > 2 v id; 1 t a b=2 c=3 > 1 t a c=2 x=3")
+	steps[2].Changes[0].Replaced = true
+	if sent, _ := sentAt(must(played("", steps, "1 !x")), steps, 2); sent != "t(a) v(id)" {
+		t.Errorf("it sends %s", sent)
+	}
 }
 
 func TestOnlyAnAnswerTakesAConditionToAnotherColumn(t *testing.T) {

@@ -322,7 +322,12 @@ func (s *resolver) admit() error {
 				return cmp.Or(err, s.rules.suits(is))
 			}
 		}
-		s.copies.add(s.rules, was, is, s.Former.bars(is.name))
+		s.copies.add(s.rules, was, is, s.Former.bars(is.name), false)
+	}
+	for i, narrows := 0, !s.isSeek && s.narrows(); narrows && i < len(s.ended); i++ { // A copy may have an earlier shape of its original.
+		was, is := s.Former.byName(s.ended[i].table), s.rules.byName(s.ended[i].table)
+		was.sent, is.sent = true, s.rules.tables().Matches(splitName(is.name)) && !isToolsTable(is.name)
+		s.copies.add(s.rules, was, is, s.Former.bars(is.name), true)
 	}
 	const mostAsked = 10 // One command must answer them all.
 	return cmp.Or(errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check())

@@ -114,12 +114,13 @@ func (s *resolver) checkRenamed() error {
 		own.addNew(s.Former.byName(v.table), s.rules.byName(v.table))
 		isMoved := s.rules.excludes(name) && !s.Former.bars(name) || !within(view{rules: own.tests}.conditions(), f.heir.conditions())
 		for _, column := range slices.Sorted(maps.Keys(own.hidden)) {
-			last := f.names[column]
-			if !own.hidden[column] || last == "" || f.heir.leftOut()[last] != "" || f.heir.lists(last) {
-				continue
-			}
-			if isMoved = true; f.heir.name == name {
-				return f.heir.errorf("its column %q, which was %q, would not be left out; %s", last, column, columnRemedy)
+			for _, last := range f.mayBe[column] {
+				if !own.hidden[column] || f.heir.leftOut()[last] != "" || f.heir.lists(last) {
+					continue
+				}
+				if isMoved = true; f.heir.name == name {
+					return f.heir.errorf("its column %q, which was %q, would not be left out; %s", last, column, columnRemedy)
+				}
 			}
 		}
 		if isMoved && f.heir.name != name {

@@ -160,6 +160,15 @@ func TestAnErrorHasNoValueOfAColumnThatIsLeftOut(t *testing.T) {
 	}
 }
 
+func TestARowMustMeetEveryCondition(t *testing.T) {
+	s, _ := open(t, "|age > 1;shop.users: age < 3", users(t))
+	for age := range int64(4) {
+		if sent := len(must(s.Narrow(put(1, age)))) > 0; sent != (age == 2) {
+			t.Errorf("with the age %d, sent is %t", age, sent)
+		}
+	}
+}
+
 func FuzzRules(f *testing.F) {
 	f.Add("shop.users: id, !s*|age IN (1, '2', NULL) AND NOT (ssn <=> x'61' OR id >= -1.5e3)")
 	f.Fuzz(func(t *testing.T, text string) {
