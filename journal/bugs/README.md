@@ -445,6 +445,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
+- [A Python program that rolled back at `opened` lost rows at a change](python-reopen-skips-unacked.md)
 - [A stream fails for good if its puller's disk loses the changes that it holds](unreadable-held-changes-end-a-stream.md)
 - [A `Rewind` of very many ranges is too large for a client](rewind-outgrows-an-event.md)
 - [In order by table, rows that passed a DDL with no diff are not taken back](later-ddl-excuses-one-with-no-diff.md)

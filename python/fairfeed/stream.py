@@ -98,7 +98,7 @@ class Stream:
 
     def _follow(self, request: api.SubscribeRequest) -> Iterator[Row | api.SubscribeResponse]:
         """Reads one stream, and keeps request up to date so that it resumes the next."""
-        definitions = Definitions()
+        definitions, epoch, passed = Definitions(), None, request.position
         with closing(self._connection.subscribe(request)) as events:
             for event in events:
                 kind, acks = event.WhichOneof("event"), self._acks
@@ -113,9 +113,17 @@ class Stream:
                     continue
                 if kind is None:
                     raise Error(grpc.StatusCode.UNIMPLEMENTED, "the stream has an event of an unknown kind: install the client of the pullers' release")
-                if kind == "opened":
+                # A puller that opens again within a stream goes on from its last checkpoint, and a caller may roll back to its last ack.
+                if kind == "opened" and epoch is not None and acks and passed != acks.position:
+                    if event.opened.epoch != epoch:
+                        raise Error(grpc.StatusCode.UNAVAILABLE, "the subscription has changed")
+                    # A new stream would open again at the same place, so the caller keeps its work.
+                    event = api.SubscribeResponse(rewind=api.Rewind(ranges=[api.KeyRange()], ts=event.opened.resume_ts))
+                elif kind == "opened":
+                    epoch = event.opened.epoch
                     self._open(request, event.opened)
                 elif kind == "checkpoint":
+                    passed = event.checkpoint.position
                     self._pass(request, event.checkpoint)
                 if whole := definitions.see(event):
                     yield whole

@@ -140,6 +140,19 @@ class StreamTest(unittest.TestCase):
                     stream.ack(event.checkpoint.position)
         self.assertEqual([(r.session, r.position, r.last_watermark) for r in puller.requests[1:]], [(7, b"", 5), (7, b"10", 20)])
 
+    def test_no_opened_event_lies_beyond_the_last_acknowledgement(self) -> None:
+        changed = Event(opened=api.Opened(session=7, part=2, epoch=9))
+        first = [*opening(7), checkpoint(10), rows(1), checkpoint(20), changed]
+        puller = Puller(self, first, [changed, opening(7)[1], rows(1), checkpoint(20), changed, grpc.StatusCode.NOT_FOUND])
+        kinds = []
+        with self.assertRaises(fairfeed.Error), fairfeed.subscribe("s", auto_ack=False, server=puller.address) as stream:
+            for event in stream.events():
+                kinds.append(event.WhichOneof("event") if isinstance(event, Event) else "row")
+                if isinstance(event, Event) and event.checkpoint.resume_ts == 10:
+                    stream.ack(event.checkpoint.position)
+        self.assertEqual(" ".join(kinds), "opened tables checkpoint row checkpoint opened tables row checkpoint rewind")
+        self.assertEqual(puller.requests[1].position, b"10")
+
     def test_acknowledgements_go_on_once_the_token_file_is_back(self) -> None:
         puller = Puller(self, [*opening(7), checkpoint(10)])
         token = Path(self.enterContext(tempfile.TemporaryDirectory()), "token")
