@@ -223,8 +223,8 @@ func TestADefinitionThatIsIngestedBehindACommandSendsNoWithheldTable(t *testing.
 	var err, wrong error
 	for event := (client.Event{}); err == nil && event.Watermark <= until; {
 		event, err = stream.Next(t.Context())
-		for row := range event.Rows() {
-			if row != nil && row.Table.Name == "notes" {
+		for row, undecoded := range event.Rows() {
+			if check(t, undecoded); row.Table.Name == "notes" {
 				wrong = errors.New("the rows of shop.cards were sent as shop.notes")
 			}
 		}

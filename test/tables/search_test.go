@@ -153,10 +153,11 @@ func searchIndexes(t *testing.T) func(*trial) sinkTarget {
 			},
 			backUp: func() func() {
 				state := s.do("GET fairfeed/_source/"+pattern, "")
-				s.do("PUT _snapshot/backups/one?wait_for_completion=true", `{"indices": "`+prefix+`*", "include_global_state": false}`)
+				backup := "_snapshot/backups/" + prefix // Chapters share the server.
+				s.do("PUT "+backup+"?wait_for_completion=true", `{"indices": "`+prefix+`*", "include_global_state": false}`)
 				return func() {
 					s.do("DELETE "+prefix+"*", "")
-					s.do("POST _snapshot/backups/one/_restore?wait_for_completion=true", "")
+					s.do("POST "+backup+"/_restore?wait_for_completion=true", "")
 					s.do("PUT fairfeed/_doc/"+pattern, state)
 				}
 			},
