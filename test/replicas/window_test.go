@@ -141,6 +141,10 @@ var windowCases = map[string]func(*replica){
 		sinktest.Must(r, r.persist(joined(at(21, update(items.put(20, 2), items.put(20, 3))), at(22, remove(t.put(2, 0))))))
 		r.expectWhole("3:0")
 		r.expect("SELECT * FROM @.items", "20:3 30:3")
+		r.deliver(at(23, t.put(4, 0), t.put(5, 0), update(items.put(20, 3), items.put(20, 4)), update(items.put(30, 3), items.put(30, 5)), remove(t.put(3, 0))))
+		r.expectWhole("4:0 5:0")
+		r.deliver(at(24, update(items.put(20, 4), items.put(20, 5)), remove(t.put(4, 0))))
+		r.expectWhole("5:0")
 	},
 
 	"an index over a computed value waits for the rows before it": func(r *replica) {

@@ -1,15 +1,19 @@
 package replica
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
-// A user who may not switch foreign keys off must write in an order that they allow. So a window deletes from the referring
-// tables first, and writes to them last. Some histories need the source's own order, such as a row that gets another
-// parent before the first is deleted. The window is then divided, until that falls between two commits.
+// A user who may not switch foreign keys off must write in an order that they allow. So a window writes parents before their
+// children, and then deletes children before their parents. Only a table whose new rows may need the unique values of its
+// deleted ones has its deletes first, and so have those that refer to it. Some histories then need the source's own order.
+// The window is divided for those, until that falls between two commits.
 
 // parentsFirst returns those of some tables that foreign keys join, each after the ones that it refers to.
-func (w *writer) parentsFirst(tables []*encoder) (ordered []*encoder, _ error) {
+func (w *writer) parentsFirst(tables []*encoder) (ordered []*encoder, parents map[*encoder][]*encoder, _ error) {
 	if len(tables) < 2 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	references, err := w.conn.References()
 	byName, parents := make(map[Name]*encoder), make(map[*encoder][]*encoder)
@@ -37,28 +41,36 @@ func (w *writer) parentsFirst(tables []*encoder) (ordered []*encoder, _ error) {
 			visit(e)
 		}
 	}
-	return ordered, err
+	return ordered, parents, err
 }
 
-// sendRelated sends the last table's deletes, then all of the others, and then the rest of its rows.
-// Each of those is a unit of its own, since a unit's tables are written in any order.
-func (s *sender) sendRelated(v *window, related []*encoder) error {
-	if len(related) == 0 {
-		return nil
+// sendRelated sends each step in units of its own, since a unit's tables are written in any order.
+func (s *sender) sendRelated(v *window, related []*encoder, parents map[*encoder][]*encoder) error {
+	var early, writes, late []func() error
+	deletesLast := make(map[*encoder]bool)
+	for _, e := range related {
+		pile := v.piles.Take(e.ID)
+		defer pile.Release()
+		deletes, puts := s.planTable(e, pile, s.anyPart, v.changed[e.ID])
+		mayCollide := v.put[e.ID] && (e.constrained || len(e.contested) > 0)
+		deletesLast[e] = !mayCollide && !slices.ContainsFunc(parents[e], func(parent *encoder) bool { return !deletesLast[parent] })
+		if writes = append(writes, puts); deletesLast[e] {
+			late = append(late, deletes)
+		} else {
+			early = append(early, deletes)
+		}
 	}
-	e, others := related[len(related)-1], related[:len(related)-1]
-	pile := v.piles.Take(e.ID)
-	defer pile.Release()
-	err := s.sendTable(e, pile, s.anyPart, v.changed[e.ID], func() error {
+	slices.Reverse(early)
+	slices.Reverse(late)
+	for _, step := range slices.Concat(early, writes, late) {
+		if err := step(); err != nil {
+			return err
+		}
 		if err := s.dispatch(s.anyPart); err != nil {
 			return err
 		}
-		return s.sendRelated(v, others)
-	})
-	if err != nil {
-		return err
 	}
-	return s.dispatch(s.anyPart)
+	return nil
 }
 
 // outOfOrder is a broken foreign key that a shorter window may avoid. It is no refusal.

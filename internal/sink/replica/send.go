@@ -73,19 +73,22 @@ func (w *writer) send(v *window, how sending) error {
 		}
 		encoders = append(encoders, e)
 	}
-	related, err := w.parentsFirst(encoders)
+	related, parents, err := w.parentsFirst(encoders)
 	if err != nil {
 		return err
 	}
 	how.shares, how.divisible = how.shares && len(related) == 0, v.cuts > 0 && !v.scanned && !how.waited
 	s := w.newSender(v, how)
 	if err = w.look(encoders); err == nil {
-		err = s.sendRelated(v, related)
+		err = s.sendRelated(v, related, parents)
 	}
 	for i := 0; i < len(encoders) && err == nil; i++ {
 		if !slices.Contains(related, encoders[i]) {
 			pile := v.piles.Take(encoders[i].ID)
-			err = s.sendTable(encoders[i], pile, s.own[i%len(s.own)], v.changed[pile.ID], func() error { return nil })
+			deletes, puts := s.planTable(encoders[i], pile, s.own[i%len(s.own)], v.changed[pile.ID])
+			if err = deletes(); err == nil {
+				err = puts()
+			}
 			pile.Release()
 		}
 	}
@@ -101,8 +104,9 @@ func (w *writer) send(v *window, how sending) error {
 	return context.Cause(w.ctx)
 }
 
-// sendTable gives own the rows that must stay together. It calls between after the deletes, and before the other rows.
-func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed bool, between func() error) error {
+// planTable returns the steps that send a table's deletes and its other rows. They give own the rows that must stay together,
+// which only the deletes find out. So those may come second only if the parts do not share the window.
+func (s *sender) planTable(e *encoder, pile *sorter.Pile, own *unit, changed bool) (deletes, puts func() error) {
 	anyPart, finder := s.anyPart, newSampleFinder(s.conn, e, s.written[e.Table])
 	switch {
 	case s.progress.Stale[e.Serial]: // The marks are in the lead's transaction.
@@ -111,35 +115,37 @@ func (s *sender) sendTable(e *encoder, pile *sorter.Pile, own *unit, changed boo
 		anyPart = own
 	}
 	if !changed { // A snapshot's rows come in long runs, and replace none of their own.
-		if err := between(); err != nil {
-			return err
+		return func() error { return nil }, func() error {
+			return pile.Each(func(c *change.Change, _ int) error { return s.sendRow(e, c, finder, anyPart, false) })
 		}
-		return pile.Each(func(c *change.Change, _ int) error { return s.sendRow(e, c, finder, anyPart, false) })
 	}
+	var moves []bool
 	changes, repeated := pile.ByKey(s.turn.Disk), false
-	moves, err := s.sendDeletes(e, changes, finder, own, anyPart)
-	if err == nil {
-		err = between()
-	}
-	if err != nil {
+	deletes = func() (err error) {
+		moves, err = s.sendDeletes(e, changes, finder, own, anyPart)
 		return err
 	}
 	if e.constrained && s.turn.Skips.Any() {
-		return s.sendInOrder(e, changes, finder, own)
+		return deletes, func() error { return s.sendInOrder(e, changes, finder, own) }
 	}
-	return changes.Read(func(c *change.Change, last bool) error {
-		if repeated = repeated || !last; !last {
-			return nil
-		}
-		u, overwrites := anyPart, repeated || c.HasPrevious()
-		if moves[0] {
-			u = own
-		}
-		if moves, repeated = moves[1:], false; c.Op == fairfeedv1.Change_DELETE {
-			return nil
-		}
-		return s.sendRow(e, c, finder, u, overwrites)
-	})
+	return deletes, func() error {
+		return changes.Read(func(c *change.Change, last bool) error {
+			if repeated = repeated || !last; !last {
+				return nil
+			}
+			u, overwrites := anyPart, repeated || c.HasPrevious()
+			if len(moves) > 0 {
+				if moves[0] {
+					u = own
+				}
+				moves = moves[1:]
+			}
+			if repeated = false; c.Op == fairfeedv1.Change_DELETE {
+				return nil
+			}
+			return s.sendRow(e, c, finder, u, overwrites)
+		})
+	}
 }
 
 // sendInOrder is for an archive, where rows of several keys in the store may have one at the server. The latest stays.
