@@ -517,6 +517,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A webhook's receiver ignored new routes](receiver-ignores-new-routes.md)
 - [Dead letters go to one machine's own disk if its mount is missing](dead-letters-below-a-missing-mount.md)
 - [The command that withheld values published them once more in Kafka](deletes-repeat-withheld-values.md)
 - [Kafka got substitutes for invalid dates and text with no question](kafka-invents-values.md)
@@ -1012,6 +1013,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A swap that widened a key stopped at a reader's foreign key](swap-stops-at-foreign-key.md)
 - [An index over an expression was built before the update that made it possible](index-runs-ahead-of-its-rows.md)
 - [A reader's foreign key stopped a replica in PostgreSQL](plain-foreign-key-stops-postgres.md)
+- [One transaction that merged two parents stopped a replica in PostgreSQL](merge-of-parents-stops-postgres.md)
 - [Every update reset a reader's column, in a table with a unique prefix](any-update-resets-added-column.md)
 - [A table that the operator had kept was taken for a restore's leftover](kept-table-is-taken-away.md)
 - [A swap stopped at a row that a virtual column could not compute](swap-stops-at-virtual-column.md)

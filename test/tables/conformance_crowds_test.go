@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/lab/proc"
 )
 
@@ -132,4 +133,27 @@ func (r *trial) playCrowds() {
 	r.ask("seek", "--force --to now --snapshot")
 	r.ask("resume", "")
 	judge("a seek past a change of the key")
+}
+
+func TestAReceiverHearsOfRoutesThoughThePositionStandsStill(t *testing.T) {
+	t.Parallel()
+	testtool.Find(t, "mysqld")
+	f, h := startLab(t).addFront(t), newTableHook(t)
+	c := refillCase{topics{front: f}, f.createDatabase(t, "rerouted")}
+	c.run("CREATE TABLE a (id INT PRIMARY KEY); INSERT a VALUES (1)")
+	h.stalled[0].Store(true)
+	c.ask("create", fmt.Sprintf("--table '%s.*' --sink '%s'", c.database, h.url))
+	await(t, "the receiver has the list", func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return len(h.tables) > 0
+	})
+	c.ask("update", fmt.Sprintf("--route '%[1]s.a=%[1]s.b'", c.database))
+	h.stalled[0].Store(false)
+	h.awaitWatermark(must(c.store.GetTimestamp(t.Context())))
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if lines, want := h.lines(""), lineOf("b", map[string]string{"id": "1"}); !slices.Equal(lines, []string{want}) {
+		t.Errorf("the receiver has %q, want %q", lines, want)
+	}
 }

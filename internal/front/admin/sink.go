@@ -182,6 +182,13 @@ func (s *Service) replaceSink(ctx context.Context, sub *catalog.Subscription, re
 			"the destination has rows written with %s, and readers could not tell them from rows with %s; choose an empty one", written.Shape, found.Shape)
 	case req.Snapshot && samePlace && hadSink:
 		return status.Error(codes.FailedPrecondition, "the URI leads to the sink's present destination; to send the rows there again, seek with a snapshot")
+	case samePlace && hadSink && reroutesReceiver(sub, uri):
+		if subscription.ReceiverOf(uri) != subscription.ReceiverOf(sub.Options().Sink) {
+			return status.Error(codes.FailedPrecondition, "change a webhook's routes and its receiver's name in separate updates")
+		}
+		// A receiver ignores a list that is no later than its last schema, and the position may not have moved since. So this takes a new epoch.
+		_, err = s.cfg.Catalog.Change(ctx, catalog.Change{Name: sub.Name, Sink: uri, SinkOf: sub}, s.takeCensus)
+		return err
 	case samePlace && hadSink, found.Delivered && (samePlace || known == nil && !left):
 		// A destination that stores its position can make up for what a consumer took while there was no sink.
 		_, err = afterClears(ctx, func() (*catalog.Subscription, error) { return s.cfg.Catalog.SinkState.SetSink(ctx, sub, uri) })

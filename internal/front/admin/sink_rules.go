@@ -20,6 +20,13 @@ func routesOf(uri string) filter.Routes {
 	return routes
 }
 
+// reroutesReceiver reports whether uri gives sub's webhook other routes. A failed subscription gets a new epoch before it goes on.
+func reroutesReceiver(sub *catalog.Subscription, uri string) bool {
+	_, former := sinkkind.CutRules(sub.Options().Sink)
+	_, next := sinkkind.CutRules(uri)
+	return sub.SinkKind().Nameless && sub.Failure == "" && !slices.Equal(former.Routes, next.Routes)
+}
+
 // checkRoutes refuses routes that give two of the present tables one name. The sink itself stops at a later collision.
 // It also refuses a route that matches no table, unless the former URI has it: its tables may have gone since.
 func (s *Service) checkRoutes(ctx context.Context, uri, former string, tableRules []string) error {

@@ -47,6 +47,9 @@ type Change struct {
 	ChangesOnly, Snapshot bool
 	// ForSink says that the sink itself asks for the rescan, of tables whose rows it has all seen.
 	ForSink bool
+	// Sink, unless empty, is another URI for the destination of SinkOf, which takes effect with the new epoch.
+	Sink   string
+	SinkOf *subscription.Subscription
 	// CheckClear, unless nil, may refuse a change that clears keys. It is given the sink's URI, if there is one.
 	CheckClear func(uri string) error
 }
@@ -151,6 +154,11 @@ func (change Change) Plan(ctx context.Context, before subscription.Standing, env
 	}
 	d.Build = func(e subscription.Standing) (err error) {
 		d.Head, d.Positions = change.head(e, shape, edit), carryPositions(e, shape, edit.Divided)
+		if change.Sink != "" {
+			if err := change.SinkOf.SetSink(d.Head, change.Sink); err != nil {
+				return err
+			}
+		}
 		shape.NoteScansIn(d.Head, d.Positions)
 		d.Head.UnseenRows, err = change.unseenAfter(e, edit)
 		return cmp.Or(err, CheckEdits(shape, d.Positions))
@@ -179,7 +187,7 @@ func (change Change) reshape(ctx context.Context, e subscription.Standing, count
 		return nil, subscription.Edit{}, fail.Invalid("subscription %q follows none of the keys to scan again", sub.Name)
 	case len(ranges) > subscription.MaxRanges:
 		return nil, subscription.Edit{}, fail.OverLimit("ranges", len(ranges), subscription.MaxRanges)
-	case len(added)+len(change.Remove.Intersect(old.Ranges))+len(rescan)+change.Parts == 0:
+	case len(added)+len(change.Remove.Intersect(old.Ranges))+len(rescan)+change.Parts == 0 && change.Sink == "":
 		return nil, subscription.Edit{}, nil
 	}
 	division, err := change.divide(ctx, e, ranges, added, count)

@@ -1,0 +1,15 @@
+# A webhook's receiver ignored new routes
+
+**Found by** `TestEverySinkConforms/ordered/crowds`, which failed once on starved cores: "a row of ordered_crowds.a comes while no table has its id, name and columns". Its log was lost, and 16 repeats passed. So the cause comes from reading, and from a test that gives the same message every time.
+
+**How it showed.** After `update --route`, rows came under the new name while the receiver still had the old one.
+
+**Cause.** A receiver ignores a `schema` unless its epoch and timestamp are above the last. An update of the URI kept the epoch, and a list has the timestamp of the acknowledged position. So the new list was void whenever that had not moved since the last schema.
+
+**Wrong guesses.** That the sequencer had let a row pass a DDL, and that a new owner dated a DDL by a stale position.
+
+**Fix.** Other routes for a webhook are stored by a change in place, which takes a new epoch in the same write. Two writes would leave a moment at which one set of routes had the other's epoch. Having receivers compare sessions too would have mended none that is already written.
+
+**Cost.** One update cannot change both a webhook's routes and its `receiver`. A webhook that is removed, and set again with other routes, still keeps its epoch.
+
+**Test.** `test/tables.TestAReceiverHearsOfRoutesThoughThePositionStandsStill`.
