@@ -59,6 +59,7 @@ A history takes about 15 ms of a core, and the machine was shared, so **the mill
 | 60,000 | 5 | 2 |
 | 80,000 | 10 | 1 |
 | 40,000 | 3 | 0 |
+| 23,000 on the final code, and not mended | 2: 4,014,094 and [100,500,229](bugs/condition-moves-in-lost-history.md) | 1, the first |
 
 So expect about one failure in 10,000 more. Most were a table or column that was missing after several DDLs behind a stop, often among tools' names. In three, an answer counted from the stop for values that had stood under a withheld name meanwhile.
 

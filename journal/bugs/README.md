@@ -73,6 +73,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [After lost history, a condition can come to test another column of its name](condition-moves-in-lost-history.md)
 - [A definition that a restore ingests behind a command can send a withheld table](definition-ingested-behind-a-command.md)
 
 ## Fixed

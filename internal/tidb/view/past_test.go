@@ -214,6 +214,18 @@ func TestANarrowingGoesBackThroughAFlashback(t *testing.T) {
 	}
 }
 
+func TestAConditionThatMovedInLostHistoryKeepsItsTableWaiting(t *testing.T) {
+	spec := specOf("|shop.t: b = 0")
+	former := must(resolve(spec, Command{}, stepsOf("> 1 t a b")...))
+	now := Step{TS: 9, Changes: stepsOf("> 1 t b a")[0].Changes}
+	spec.List = must(former.Resolve(TrailOf(now, Step{TS: now.TS}), Command{Former: former, CheckedTS: 1})).List
+	var wrong error
+	if must(Parse(spec)).Sends(now.Changes[0].After) {
+		wrong = errors.New("it is sent, and another column is tested")
+	}
+	testtool.KnownIssue(t, "condition-moves-in-lost-history", wrong)
+}
+
 func TestOnlyAnAnswerTakesAConditionToAnotherColumn(t *testing.T) {
 	steps := stepsOf("> 1 t id a b; > 3 yard.v id a b; 1 t id a b > 1 t id b a")
 	// It has the ids of the columns that are tested, before and after the DDL.
