@@ -620,3 +620,42 @@ These stay as they are:
 - `9af86226` lets two dead pullers' leases lapse before a newcomer joins. Without that wait the test failed 5 of 30 runs. By reading, a newcomer that comes first gets a seat of its own, so the dead ones keep theirs for `regroup`, which the test sets to an hour. No test covers that order.
 - `3c2c7e87` no longer demands that a slow snapshot counts as scanning once it has ended. That depends only on how long ago its last page was read, and the case with no pauses still demands it.
 - The bounds on a leg that leaves a puller and on a row of a third of the memory limit. The product does not meet the former ones.
+
+## The changed tests, as read by a tester who wrote none of them
+
+This covers `git diff 23da641b 6881ad0a`, by reading. Tests that only gained cases are left out, and so are new files, such as the model's new oracle.
+
+| Test or check | Commit | Verdict |
+|---|---|---|
+| `cli.TestASpecIsReadBackAsItWasPrinted` | d82e7d0a | **KINDER.** A new test overwrote its file, with no reason given. 3ad7aaef has put it back |
+| `view.TestHistoriesThatOnceLeaked`, `TestAConditionThatMovesLeaksNothing` | 273d7545 | **KINDER.** The generator changed, so 20 and 12 histories that once failed are no longer played. The 19 and 2 new seeds pin other bugs. The former ones are now met only by chance |
+| `view.TestASeekKeepsALeftoverTableThatWasSent` | 273d7545 | A new rule. It was an expected failure, and went with its two seeds. A case of `TestACommandAnswersForAllThatACopyWouldLose` is near it, but has no flashback or seek |
+| The model's oracle, `TestWhatAReplaySends`, `TestTheFormerRulesAreBounded`, `TestOnlyAnAnswerTakesACondition...`, `TestWhatAStreamDoesWithNoFurtherCommand` | 273d7545 | A new rule: rules apply forwards. The bound on a list is now 16 KiB. `TestOnlyAnAnswer...` lost its half for a condition on all tables |
+| `view.TestAMigratedLineageSendsWhatItsReleaseDid` | 273d7545 | Stricter: it excuses no tool's table |
+| `test/tables`: `!` became `-`, and `--new-tables` was added, in interfaces, operations, owed, view, withheld, staging, unseen_rows, replay and from_ticdc; `test/view_test.go` | 273d7545 | A new rule. The same rows are expected, but for a widening, which no longer reaches back. Most of them now avoid the wait for a new table, which `view`'s tests cover |
+| `TestAReconnectPutsNoTableUnderAnothersCondition` | 273d7545 | Stricter |
+| `lab/history` draws `-pattern` | 01f17592 | As strict. Its five patterns never withheld, so it still plays no rule that does |
+| `lab/history/verify` `checkEnd` | 91f3f990 | As strict: the same run fails, under another promise |
+| The stand-in's stale reads | 953b4cdb | Stricter: a commit can come below such a read |
+| The stand-in's hand-offs also end by the node's clock | 953b4cdb | A new rule, and a little kinder: a shard gets its leader while placement's clock stands still. An election does not wait for PD either |
+| `jsonCopy` replaces an archive's row by its first column | afcf3608 | A new rule: the manual now has an archive's receiver go by the primary key. One that goes by the store's key can get a row twice |
+| `replicas` `expectAdditions` ignores `%archived%`; `TestReadersGiveTheRowsThatAnArchiveKeeps` | afcf3608 | A new rule; the live table is checked as before |
+| Kafka's and Iceberg's tests of rescans; `TestRedis/invalidates` | 311cc99f | A new rule, and stricter: no delete before the stream owes the rows. Six set-ups now say what is owed |
+| `kafka.TestATopicWithNoID...` ends at 12 | 4940c751 | A new rule, still exact |
+| Kafka's deletes with only the key; the fixture's partition count | 41325014, 70309fa2 | A new rule, still exact |
+| `replicas` audit, "a row that was left out"; `playRefusals` | 6626adf0 | A new rule, still exact |
+| `--renames=drop` and `replaced-key=broadcast` only where needed; the repaired replica's watermark | e7839c06, 586943c0 | Stricter |
+| `TestRollingUpgrade`, `TestUpgradeAfterAStop`, `puller.TestAnOldProcess...` | a0f36dcd, 10792ff7 | A new rule: the last release has moved on. Both releases are played |
+| The upgrade's bucket gets a first write | d8eab36b | As strict: it waits for the test's own server |
+| `sink.TestEveryPartRunsBesideAProcessOfTheLastRelease`; health's "the peer is of a release" | 10792ff7, 21c1404d | Gone with their code, since ef3b092d can no longer run beside this build |
+| `cluster`'s tests of capacity and relief; `leg.TestAPullerIsOutrun...` | 21c1404d | As strict: the same cases and bounds |
+| `TestAWatchdogJudgesACallByWhatArrives`; `TestAResetReachesAReaderAheadOfWhatItHasNotRead` | abf5bc17, 6051c27e | As strict: races of the tests' own |
+| `TestABadAccessFileIsReportedAndAnEmptyOneRevokes` | 028fd9ef | A new rule. A bad file is still checked |
+| `TestCheckReadsOnlyPartOfAHugeTable`; `ticdc`'s translations; `filter`'s subtraction | 5a12eef2, 1eb41dfa, 273d7545 | New rules, still exact |
+| The catalog's format numbers and blanked fields | 35db91b5, 11dad61f | As strict |
+| `TestConditionsPickTheRowsThatMySQLDoes`; the conformance chapters | 038d7937, and others | Stricter: the same cases, and more |
+| `TestRedis` and `TestOpenSearch` give their pullers 8 GiB | | As strict in what they check; they have more parts at once |
+| The script `upkeep/old-puller-ignores-rename-stop` | | As strict: it checks the refusal, and its author saw it fail on 5f0f7990 |
+| The script `limits/where-list-is-copied-for-each-table` | 78fb742f | **A little KINDER.** Its tables now exist first, so none comes by a DDL. On 1d1cce83, which has the bug, it does not hold, but only because `create` times out: it ends as "could not run", and never reaches the bound on memory |
+
+`TestASpecIsReadBackAsItWasPrinted` is back (`3ad7aaef`). The other two stay kinder, and are among the [leads](leads.md#withholding).

@@ -178,7 +178,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 ## Never tested
 
-- Real TiKV, real Kafka, and Kafka Connect.
+- Real TiKV, and Kafka Connect.
 - A live backup that spans two folders of markers, and a bucket that is restored or replicated out of order.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
 - The unit under systemd itself.
@@ -194,3 +194,15 @@ None of these has a reproduction here. [The rules](rules-apply-forwards.md#resul
 - The answer to a stop at an exchange counts from the stop. So the deletes by which an operator has cleaned an excluded table's partition are sent, with their values. Try counting only that partition from the command.
 - The model fails about one new history in 10,000, and caught three of eight faults that somebody else planted. Give its store generated columns, a second condition, and an `ALTER` of several columns.
 - Its former seeds now play other histories, so 32 that once failed are no longer played. They are at `23da641b`, and could be kept as logs of steps.
+
+## From the tests of the first fixes after `5f0f7990`
+
+- Seen: this build's `describe` and `shards` fail against a puller of `5f0f7990`, which does not know `with_tables`. The changelog replaces the command last, so only another order meets it.
+- Seen once: `apply` accepted two subscriptions for one Redis place, and the second then stopped.
+- Seen once: creating a table's topic again restarted a Kafka sink with `UNKNOWN_TOPIC_OR_PARTITION`.
+- Seen: after a flashback, the remedy in `describe` can be refused, and the refusal asks for more flags.
+- Seen: `SIGTERM` took 38 to 59 s among faults, and pullers of 128 MiB peaked at 172 with rows of up to 1 MiB.
+- Seen: wider `--columns` sends readers of events an `ADD COLUMN`, and their old rows keep NULL.
+- By reading: a dry run judges no loss of a shard, so `apply` may still apply half a folder.
+- By reading: once its disk is full, the sorter sorts 48 MiB again for each message. And `memory.Reset` ends the other streams of its connection.
+- Not tried: Kafka's ends across an export and an import, Iceberg's faults at a REST catalog since its fixes, OpenSearch of several nodes, and unclean elections.
