@@ -200,6 +200,31 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 			t.Errorf("the reader has %s", got)
 		}
 	})
+	play("kept_values", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "readers=copies", "--skip delete,truncate,drop")
+		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT); INSERT t VALUES (1, 10, 11); CREATE TABLE u LIKE t; INSERT u VALUES (2, 20, 21);
+			CREATE TABLE v (id INT PRIMARY KEY, x INT, y INT); INSERT v VALUES (3, 30, 31); DELETE FROM u; DELETE FROM v;
+			DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT t VALUES (4, 40)`)
+		r.follow(k)
+		k.expect(t, "fairfeed subscription change kept_values --force --columns 'kept_values.u: !b'")
+		r.source.run("INSERT u VALUES (5, 50, 51)")
+		r.follow(k)
+		k.expect(t, "fairfeed subscription pause kept_values")
+		r.source.run("ALTER TABLE v DROP y; ALTER TABLE v RENAME COLUMN x TO y; ALTER TABLE v ADD z INT")
+		r.source.landed()
+		k.expect(t, "fairfeed subscription seek kept_values --force --to now --snapshot")
+		k.expect(t, "fairfeed subscription resume kept_values")
+		r.source.run("INSERT v VALUES (6, 60, 61)")
+		r.follow(k)
+		var got []string
+		for _, table := range r.query("SHOW TABLES") {
+			for _, cells := range r.query("SELECT * FROM " + table[0]) {
+				got = append(got, strings.Join(cells, ":"))
+			}
+		}
+		slices.Sort(got)
+		compareLines(t, "the reader", got, []string{"1:10:11", "2:20:21", "3:30:" + null, "4:40", "5:50", "6:60:61"})
+	})
 	check(t, playing.Wait())
 }
 

@@ -14,6 +14,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/sink/mysql"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // A reader who runs the DDL messages must end with the source's tables and rows. So a message takes rows away only if they are gone or
@@ -80,8 +82,12 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 		switch merged := w.part.Skips.Any() && former != nil && !former.Partitioned && c.Before.Partitioning != nil && former.TS < w.tables.TS; {
 		case c.Before == nil && kept:
 			c.Before = w.toldBefore(nameOf(c.After), w.tables.TS)
-			if c.Before != nil {
-				matchByName(c.Before, c.After)
+			if c.Before == nil {
+				break
+			}
+			if matchColumns(c.Before, c.After); !hasColumnsOf(c.After, c.Before) {
+				all, c.Before = append(all, setAside(c.Before, w.tables.TS)), nil
+			} else {
 				if t := w.register.spreads[nameOf(c.After)].Told; t.Partitioned { // Its rows need not fit the new partitions.
 					c.Before.Partitioning = &fairfeedv1.Partitioning{Method: fairfeedv1.Partitioning_KEY}
 				}
@@ -104,16 +110,27 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 	return append(w.makeRoom(all, w.tables.TS), all...), nil
 }
 
-// matchByName gives the columns of before the ids of their namesakes in another table.
-func matchByName(before, after *fairfeedv1.Table) {
+// matchColumns gives the columns of before the ids of their namesakes in after. In one table, those that have an id in common are left alone.
+func matchColumns(before, after *fairfeedv1.Table) {
 	const unmatched = 1 << 40
-	ids := map[string]int64{}
+	former, ids, stays := slices.Concat(before.Columns, before.VirtualColumns), map[string]int64{}, map[int64]bool{}
 	for _, c := range slices.Concat(after.Columns, after.VirtualColumns) {
-		ids[strings.ToLower(c.Name)] = c.Id
+		if stays[c.Id] = before.Id == after.Id && slices.ContainsFunc(former, func(old *fairfeedv1.Column) bool { return old.Id == c.Id }); !stays[c.Id] {
+			ids[strings.ToLower(c.Name)] = c.Id
+		}
 	}
-	for _, c := range slices.Concat(before.Columns, before.VirtualColumns) {
-		c.Id = cmp.Or(ids[strings.ToLower(c.Name)], unmatched+c.Id)
+	for _, c := range former {
+		if !stays[c.Id] {
+			c.Id = cmp.Or(ids[strings.ToLower(c.Name)], unmatched+c.Id)
+		}
 	}
+}
+
+// setAside renames a table that only readers still have. One table may be set aside at several times.
+func setAside(table *fairfeedv1.Table, at uint64) *fairfeedv1.TableChange {
+	aside := proto.CloneOf(table)
+	aside.Name = fmt.Sprint("_fairfeed_kept_", table.Id, "_", at)
+	return &fairfeedv1.TableChange{Before: table, After: aside}
 }
 
 // makeRoom renames the tables that only readers still have, if others are to take their names.
@@ -124,9 +141,7 @@ func (w *tableWriter) makeRoom(changes []*fairfeedv1.TableChange, ts uint64) (as
 	}
 	for _, c := range changes {
 		if stays := w.toldBefore(nameOf(c.After), ts); c.Before != nil && stays != nil && !freed[nameOf(stays)] {
-			aside := proto.CloneOf(stays)
-			aside.Name = fmt.Sprint("_fairfeed_kept_", stays.Id)
-			asides = append(asides, &fairfeedv1.TableChange{Before: stays, After: aside})
+			asides = append(asides, setAside(stays, ts))
 		}
 	}
 	return asides
@@ -165,8 +180,12 @@ func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
 		case w.register.spreads[name].Told == nil:
 			changes = append(changes, &fairfeedv1.TableChange{Before: table, After: table})
 		case before != nil: // Otherwise the stream is about to pass that schema change again.
-			if !sameTable || !hasColumnsOf(before, table) && !hasColumnsOf(table, before) {
-				matchByName(before, table)
+			matchColumns(before, table)
+			// An archive gives up values only for a DROP COLUMN of their own table.
+			withheld := w.part.Scope().Changed.Overlaps(row.Range(schema.PhysicalIDs(table)[0]))
+			if w.part.Skips.Any() && (withheld || !sameTable) && !hasColumnsOf(table, before) {
+				changes = append(changes, setAside(before, w.notice.Epoch), &fairfeedv1.TableChange{After: table})
+				continue
 			}
 			if !w.register.spreads[name].Told.Partitioned {
 				table = unpartitioned(table)
