@@ -64,6 +64,13 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 
+### Archives
+
+- [The DROP that ends a swap by hand empties an archive in files or behind a webhook](swap-by-hand-empties-archive.md)
+- [An archive takes a rename to a withheld name for a DROP COLUMN](withheld-rename-destroys-archived-values.md)
+- [In Redis and OpenSearch, the next table of a name overwrites an archive's kept rows](rotated-table-overwrites-kept-rows.md)
+- [After a repartitioning, an archive in files keeps rows through a TRUNCATE](former-partitions-outlast-truncate.md)
+
 ### Statuses and alerts
 
 
@@ -518,6 +525,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [An archive's DDL messages dropped columns of the rows that it kept](archive-messages-drop-kept-columns.md)
+- [After a seek, a DDL message gave kept rows another column's values](seek-matches-columns-by-name.md)
 - [A webhook's receiver ignored new routes](receiver-ignores-new-routes.md)
 - [Dead letters go to one machine's own disk if its mount is missing](dead-letters-below-a-missing-mount.md)
 - [The command that withheld values published them once more in Kafka](deletes-repeat-withheld-values.md)
