@@ -1,6 +1,6 @@
 # A webhook's receiver ignored new routes
 
-**Found by** `TestEverySinkConforms/ordered/crowds`, which failed once on starved cores: "a row of ordered_crowds.a comes while no table has its id, name and columns". Its log was lost, and 16 repeats passed. So the cause comes from reading, and from a test that gives the same message every time.
+**Found by** `TestEverySinkConforms/ordered/crowds`, which failed twice on starved cores: "a row of ordered_crowds.a comes while no table has its id, name and columns". Sixteen repeats passed, so the cause came from reading. The second failure was at the step with two routes and a rescan, and the test below gives the same message every time.
 
 **How it showed.** After `update --route`, rows came under the new name while the receiver still had the old one.
 
