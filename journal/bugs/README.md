@@ -54,6 +54,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Kafka
 
 - [A loss of records goes unnoticed in partitions that were written long ago](older-partitions-go-back-unnoticed.md)
+- [A running part of a Kafka sink can hide the loss of another's records](running-part-hides-lost-records.md)
+- [A seek back does not take readers of DDL messages back over a DDL](seek-back-does-not-undo-ddl.md)
 - [An update of a hashed column is a delete and an insert in two partitions](hashed-column-update-spans-partitions.md)
 - [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md)
 
@@ -553,6 +555,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A broker that was cut off hid rows from a purge](cut-off-broker-hides-rows.md)
 - [After a partition began again, its rows outlived a TRUNCATE](emptied-partition-escapes-purge.md)
 - [Kafka was restored, and the sink wrote watermarks over the gap](restored-kafka-goes-unnoticed.md)
+- [One part of a Kafka sink wrote over the gap that another had found](other-part-covers-lost-records.md)
 - [A DDL repeats old rows to readers of events, if the sink has several parts](moved-rows-repeat-for-events.md)
 - [A table's topic did not tell of a skipped row](table-topics-hide-skipped-rows.md)
 - [Two webhooks own the same keys at one receiver, if its URL is written in two ways](one-receiver-has-two-urls.md)

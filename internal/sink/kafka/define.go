@@ -197,7 +197,13 @@ func (w *tableWriter) follow(topics []*description) error {
 		return err
 	}
 	defer w.sizeBatches()
-	return w.findTopics(w.client, false, slices.DeleteFunc(topics, func(topic *description) bool { return !topic.exists() })...)
+	topics = slices.DeleteFunc(topics, func(topic *description) bool { return !topic.exists() })
+	if err := w.findTopics(w.client, false, topics...); err != nil {
+		return err
+	}
+	// A batch that landed in a gap would fill it, and hide the loss from the other parts.
+	_, err := w.findEnds(slices.DeleteFunc(topics, w.knowsNoEnd))
+	return err
 }
 
 // vacate deletes the rows of some ids, and then their entries. Those of defined may take their place.

@@ -27,7 +27,7 @@ import (
 const (
 	// storedEnds is how many ends the parts' acknowledgements hold between them. Each part's has at least leastStoredEnds.
 	storedEnds, leastStoredEnds = 256, 4
-	// lostEnd marks a partition that took a batch below its end. That batch, though aborted, may have filled the gap.
+	// lostEnd marks a partition whose gap may have been filled, by an aborted batch that landed there or by a part that goes on.
 	lostEnd = math.MaxInt64
 	// recheckInterval is how often a writer looks at the settings and ends of some of its topics.
 	recheckInterval = 10 * time.Second
@@ -82,6 +82,15 @@ func (w *writer) Ends() (stored []byte) {
 		stored = binary.AppendVarint(binary.BigEndian.AppendUint64(stored, key), known[key].offset)
 	}
 	return stored
+}
+
+func (w *writer) knowsNoEnd(topic *description) bool {
+	for partition := range int32(topic.allPartitions) {
+		if w.ends.byKey[topic.endKey(partition)].offset > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // noteEnds follows confirmTopic, since a topic that was made again has gone back too.
@@ -158,6 +167,9 @@ func (w *writer) findEndAbove(ctx context.Context, topic *description, partition
 	found := description{name: topic.name}
 	if err := describe(ctx, w.fetcher.client, &found); err != nil || found.topicID != topic.topicID {
 		return 0, cmp.Or(err, errMadeAgain)
+	}
+	if w.part.Count > 1 {
+		w.ends.raise(topic.endKey(partition), lostEnd)
 	}
 	return 0, errLostRecords(topic.name, partition)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
@@ -206,4 +207,54 @@ func TestEveryPartitionsEndOutlastsAProcess(t *testing.T) {
 		forgotten = errors.New("the partition that was written first could lose its records unnoticed")
 	}
 	testtool.KnownIssue(t, "older-partitions-go-back-unnoticed", forgotten)
+}
+
+// keylessTable is one that several parts may share.
+func keylessTable() *fairfeedv1.Table {
+	table := newDefinition(5, "t")
+	table.Indexes = nil
+	return table
+}
+
+func secondOfTwo(part *destination.Part) { part.Number, part.Count = 1, 2 }
+
+func (w *tableWriter) followList(table *fairfeedv1.Table) error {
+	return w.Define(destination.Schema{TS: 1, Listed: []*fairfeedv1.Table{table}})
+}
+
+func TestAPartThatDoesNotLeadStopsBeforeItWritesOverALoss(t *testing.T) {
+	f, table := newFixture(t), keylessTable()
+	leader := f.openTables("{table}?")
+	must(t, leader.list(table), leader.deliver(edit(5, 1, "", "1=a")))
+	must(t, f.openTables("{table}?", secondOfTwo, succeeding(leader.writer)).followList(table))
+	leader.ends.raise(leader.topics[f.prefix+"t"].endKey(0), 4)
+	sinktest.Stops(t, f.openTables("{table}?", secondOfTwo, succeeding(leader.writer)).followList(table), "has lost records")
+}
+
+// loseBesideAnotherPart returns two running parts, of which the second alone has had records confirmed that the topic lacks.
+func (f fixture) loseBesideAnotherPart(table *fairfeedv1.Table) (leader, loser *tableWriter) {
+	leader = f.openTables("{table}?")
+	must(f, leader.list(table), leader.deliver(edit(5, 1, "", "1=a")))
+	loser = f.openTables("{table}?", secondOfTwo, succeeding(leader.writer))
+	must(f, loser.followList(table))
+	loser.ends.raise(loser.topics[f.prefix+"t"].endKey(0), 4)
+	loser.recheckInterval = 0
+	return leader, loser
+}
+
+func TestALossThatOnePartHasFoundOutlastsAnothersWrites(t *testing.T) {
+	f, table := newFixture(t), keylessTable()
+	leader, loser := f.loseBesideAnotherPart(table)
+	sinktest.Stops(t, loser.Flush(nowhere), "has lost records")
+	must(t, leader.deliver(edit(5, 2, "", "2=b"), edit(5, 3, "", "3=c"), edit(5, 4, "", "4=d")))
+	sinktest.Stops(t, f.openTables("{table}?", succeeding(loser.writer)).list(table), "has lost records")
+}
+
+func TestARunningPartDoesNotHideAnothersLoss(t *testing.T) {
+	leader, loser := newFixture(t).loseBesideAnotherPart(keylessTable())
+	var hidden error
+	if errors.Join(leader.deliver(edit(5, 2, "", "2=b"), edit(5, 3, "", "3=c"), edit(5, 4, "", "4=d")), loser.Flush(nowhere)) == nil {
+		hidden = errors.New("both parts go on over the gap")
+	}
+	testtool.KnownIssue(t, "running-part-hides-lost-records", hidden)
 }
