@@ -45,6 +45,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Exports, imports and etcd
 
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
+- [A subscription can start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md)
 
 ### Consumers, takeovers and gateways
 
@@ -337,6 +338,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [An etcd that had replaced the pullers' own was called silent](replaced-etcd-called-silent.md)
 - [A repeated `apply` succeeded while a puller still sent a withheld column](repeated-apply-skips-silent-puller.md)
 - [An import, or a start in the past, passed a loss that the pullers had seen](import-misses-a-judged-loss.md)
+- [A restore or an import started a removed sink again](restore-revives-removed-sink.md)
+- [After a move to another etcd, a subscription could start before a known loss](new-etcd-forgets-a-judged-loss.md)
 - [A loss from before its keys were added failed a healthy subscription](earlier-loss-fails-added-keys.md)
 - [The last release's `export` dropped the id by which an import notices a loss](old-command-export-hides-loss.md)
 - [An earlier release's `export` dropped fields in silence](older-export-drops-sink-identity.md)

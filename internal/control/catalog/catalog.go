@@ -111,7 +111,7 @@ type Catalog struct {
 	SinkState *sinkstate.State
 
 	line                  snapshotLine
-	etcd                  *backend.Etcd
+	etcd, ledger          *backend.Etcd
 	pd                    *backend.PD
 	logger                *slog.Logger
 	writes, awaitedWrites *writeQueue
@@ -132,6 +132,7 @@ func Open(ctx context.Context, cfg Config) (*Catalog, error) {
 		config:        cfg,
 		cache:         newCache(),
 		etcd:          &backend.Etcd{Client: cfg.Etcd, Name: "etcd"},
+		ledger:        &backend.Etcd{Client: cmp.Or(cfg.Ledger, cfg.Etcd), Name: ownership.RegistryName},
 		pd:            backend.NewPD(cfg.Store, cmp.Or(cfg.HoldTTL, DefaultHoldTTL), logger),
 		logger:        logger,
 		writes:        newWriteQueue(),

@@ -239,3 +239,23 @@ func TestASinkFromBeforeTheAuditKeepsItsDefaults(t *testing.T) {
 	must(w.Create(w.ctx, request, admission.Census{}))
 	wantURI(w.openOn(pd).Cached("later"), "https://later/")
 }
+
+func TestNoWayBackRevivesARemovedSink(t *testing.T) {
+	for name, prepare := range waysBack {
+		t.Run(name, func(t *testing.T) {
+			w := newWitnessedWorld(t)
+			w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
+			w.settle("orders")
+			goBack := prepare(w)
+			w.setSink("")
+			back := goBack()
+			if uri, _ := must(back.TakeOver(w.ctx, "orders", 0, nil)).Sink(); uri != "" {
+				t.Errorf("it goes on at %s", uri)
+			}
+			back.setSink(topicURI)
+			if uri, _ := back.reimport(must(back.Export(w.ctx))).Sink(); uri != topicURI {
+				t.Errorf("the operator's later sink has given way to %q", uri)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math"
@@ -17,6 +18,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/command"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
+	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/convert"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/fail"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -29,6 +31,9 @@ import (
 // lossesPrefix is followed by a shard's id.
 const lossesPrefix = "/fairfeed/shards/rebuilt/"
 
+// storeLossesPrefix is in PD's etcd, which every catalog of the store shares. It has the same records, but none counts as judged.
+const storeLossesPrefix = "/claimed-by-fairfeed-losses/"
+
 func lossKey(shardID uint64) string { return fmt.Sprint(lossesPrefix, shardID) }
 
 type loss struct {
@@ -37,7 +42,12 @@ type loss struct {
 }
 
 func (c *Catalog) recordLoss(ctx context.Context, shardID uint64, lost keys.Range, noticedTS uint64) error {
-	_, err := c.etcd.Commit(ctx, nil, backend.PutOp(lossKey(shardID), &catalogv1.Loss{Keys: keys.Set{lost}.Proto()[0], NoticedTs: noticedTS}))
+	record := &catalogv1.Loss{Keys: keys.Set{lost}.Proto()[0], NoticedTs: noticedTS}
+	shared := fmt.Sprintf("%s%d/%x", storeLossesPrefix, shardID, sha256.Sum256(convert.Bytes(record.Keys)))
+	if _, err := c.ledger.Txn(ctx, backend.Conditions(backend.RevisionIs(shared, 0)), backend.PutOp(shared, record)); err != nil {
+		return err
+	}
+	_, err := c.etcd.Commit(ctx, nil, backend.PutOp(lossKey(shardID), record))
 	return err
 }
 
@@ -100,18 +110,27 @@ func (c *Catalog) checkNoLossSince(ctx context.Context, d *command.Draft) error 
 	if err := c.judgeLosses(ctx, followed); err != nil {
 		return err
 	}
-	losses, err := c.readLosses(ctx)
-	var latest uint64
-	for _, l := range losses {
-		if followed.Overlaps(l.keys) {
-			latest = max(latest, l.noticedTS)
-		}
-	}
+	latest, err := c.latestLoss(ctx, followed)
 	if err != nil || latest <= start {
 		return err
 	}
 	return status.Errorf(codes.OutOfRange, "the history from %s is gone: at %s the store was found to have lost some of these keys, as in an unsafe recovery",
 		fail.DescribeTS(start), fail.DescribeTS(latest))
+}
+
+// latestLoss returns when any catalog last noticed a loss of some keys, or 0. Either etcd may have gone back, so it reads both.
+func (c *Catalog) latestLoss(ctx context.Context, set keys.Set) (latest uint64, _ error) {
+	visit := func(kv *mvccpb.KeyValue) error {
+		if stored := new(catalogv1.Loss); proto.Unmarshal(kv.Value, stored) == nil && stored.Keys != nil && set.Overlaps(keys.FromProto(stored.Keys)) {
+			latest = max(latest, stored.NoticedTs)
+		}
+		return nil
+	}
+	_, err := backend.ReadAll(ctx, c.etcd.Get, lossesPrefix, visit)
+	if err == nil {
+		_, err = backend.ReadAll(ctx, c.ledger.Get, storeLossesPrefix, visit)
+	}
+	return latest, err
 }
 
 // pickedSince returns the keys that the tables of some rules have had since ts, or fallback if the definitions cannot tell.

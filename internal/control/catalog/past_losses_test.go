@@ -2,12 +2,14 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
@@ -108,4 +110,38 @@ func TestNothingStartsBeforeALossOfItsKeys(t *testing.T) {
 		check(t, create("late", w.fake.Advance(time.Second), span("a", "z")))
 		must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{}))
 	}
+}
+
+func (w *world) startAt(ts uint64) error {
+	request := spec("past", 1, span("a", "z"))
+	request.Options.StartTs = ts
+	_, err := w.Create(w.ctx, request, admission.Census{})
+	return err
+}
+
+func TestNothingStartsBeforeALossThatAnotherCatalogHasSeen(t *testing.T) {
+	w, shards := newLossWorld(t)
+	before := w.Acked(w.Cached("orders"), 0).TS
+	w.fake.Advance(time.Second)
+	check(t, w.FailRebuilt(w.ctx, span("b", "c"), shards.rebuild(span("b", "c")), "lost"))
+	clear(shards.unsplit)
+	other := w.start(catalogtest.Etcd(t), Config{Shards: shards})
+	wantError(t, other.startAt(before), codes.OutOfRange, "unsafe recovery")
+	check(t, other.startAt(w.fake.Advance(time.Second)))
+}
+
+// Release 5f0f7990 leaves no record of a loss that it has judged, so the empty shard is simply older than the upgrade.
+func TestNothingStartsBeforeALossThatTheLastReleaseHasJudged(t *testing.T) {
+	w, shards := newShardsWorld(t, nil)
+	before := w.fake.Advance(time.Second)
+	w.fake.Advance(time.Second)
+	shards.rebuild(span("b", "c"))
+	must(w.LastOldShard(w.ctx))
+	var wrong error
+	if err := w.startAt(before); err == nil {
+		wrong = errors.New("a subscription starts before the loss")
+	} else {
+		wantError(t, err, codes.OutOfRange, "unsafe recovery")
+	}
+	testtool.KnownIssue(t, "upgrade-forgets-a-judged-loss", wrong)
 }

@@ -37,11 +37,11 @@ func SetTerms(head *catalogv1.Head, sink string, kind Copy) {
 	}
 }
 
-// LaterTerms returns the terms among known that have replaced a head's, or nil.
+// LaterTerms returns the terms among known that have replaced a head's, or nil. They may remove its sink, but add none.
 func LaterTerms(head *catalogv1.Head, known []*catalogv1.Terms) *catalogv1.Terms {
 	own := TermsOf(head)
 	for _, terms := range known {
-		if terms.SinceTs == own.SinceTs && terms.UnixMs > own.UnixMs && (terms.Sink == "") == (own.Sink == "") {
+		if terms.SinceTs == own.SinceTs && terms.UnixMs > own.UnixMs && (terms.Sink == "" || own.Sink != "") {
 			return terms
 		}
 	}
@@ -51,7 +51,8 @@ func LaterTerms(head *catalogv1.Head, known []*catalogv1.Terms) *catalogv1.Terms
 // WithTermsOf returns known with a head's terms, and whether that is news.
 func WithTermsOf(head *catalogv1.Head, known []*catalogv1.Terms) (_ []*catalogv1.Terms, isNews bool) {
 	own := TermsOf(head)
-	if own.Sink == "" && own.Copy == CopyUnsaid {
+	hadTerms := slices.ContainsFunc(known, func(terms *catalogv1.Terms) bool { return terms.SinceTs == own.SinceTs })
+	if own.Sink == "" && own.Copy == CopyUnsaid && !hadTerms {
 		return known, false
 	}
 	merged := MergeTerms([]*catalogv1.Terms{own}, known)
