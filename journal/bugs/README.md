@@ -44,6 +44,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [A URI that an old puller sets in an upgrade goes back with an import](old-pullers-update-goes-back.md)
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 - [A subscription can start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md)
 
