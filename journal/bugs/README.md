@@ -820,6 +820,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [`verify` failed Redis and OpenSearch after a column was added or moved](verify-fails-after-added-column.md)
 - [`verify` of large rows took a puller past its memory](verify-reads-a-thousand-rows-at-once.md)
 - [`verify` did not say what it had passed over](verify-hides-what-it-skips.md)
+- [Closing a dropped table's index stopped OpenSearch's watermark](closed-index-of-dropped-table-stalls.md)
 
 ### The command line and HTTP
 

@@ -85,6 +85,27 @@ func (c searchCase) restoreADroppedTable() {
 	})
 }
 
+// Only the index of a present table holds the watermark back, and the status then names the remedy.
+func (c searchCase) closeIndexes() {
+	c.start(thirtyInA+"CREATE TABLE b LIKE a; INSERT b SELECT * FROM a", "--skip drop")
+	c.catchUp()
+	c.run("DROP TABLE b")
+	c.catchUp()
+	c.search.do("POST closed-b/_close", "")
+	c.catchUp()
+
+	(&trial{refillCase: c.refillCase}).pause()
+	c.search.do("POST closed-a/_close", "")
+	ts := must(c.store.GetTimestamp(c.t.Context()))
+	c.ask("resume", "")
+	await(c.t, "the status names the index", func() bool { return strings.Contains(c.describe().String(), "index closed-a is closed") })
+	if c.search.watermark("closed-{table}") >= ts {
+		c.t.Error("the watermark has passed a closed index")
+	}
+	c.search.do("POST closed-a/_open", "")
+	c.catchUp()
+}
+
 func (c searchCase) restoreBesideAnIndex() {
 	c.start(thirtyInA+"CREATE TABLE b LIKE a; INSERT b SELECT * FROM a", "")
 	c.catchUp()

@@ -113,6 +113,21 @@ func (s *state) read(name string, value []byte) error {
 	return nil
 }
 
+// PlacesOfTables returns the places that have a table, going by the entries that a Store has been given.
+func PlacesOfTables(entries map[string]string) (map[string]bool, error) {
+	places := map[string]bool{}
+	for name, value := range entries {
+		if strings.HasPrefix(name, tablePrefix) {
+			var entry tableEntry
+			if err := json.Unmarshal([]byte(value), &entry); err != nil {
+				return nil, err
+			}
+			places[entry.Place] = true
+		}
+	}
+	return places, nil
+}
+
 func entryOf(name string, value any, exists bool) Entry {
 	entry := Entry{Name: name}
 	if exists {

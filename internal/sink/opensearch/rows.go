@@ -140,7 +140,7 @@ func (s *store) Sweep(ctx context.Context, sweeps []keyed.Sweep) error {
 		if err == nil && to.alias == "" { // The place has no index.
 			continue
 		} else if err == nil {
-			err = s.refresh(ctx, to.alias)
+			err = s.refresh(ctx, "", to.alias)
 		}
 		// A backup that is restored beside the index has the alias too.
 		own := object{"term": object{"_index": to.name}}
@@ -186,7 +186,7 @@ func (s *store) deleteAll(ctx context.Context, from index, query object) error {
 
 // Read implements keyed.Reader. It gives a document that has no version of the sink's no key in the store.
 func (s *store) Read(ctx context.Context, place string, visit func(*keyed.Op)) error {
-	if err := s.refresh(ctx, place); isMissing(err) {
+	if err := s.refresh(ctx, "", place); isMissing(err) {
 		return nil
 	} else if err != nil {
 		return err

@@ -202,12 +202,17 @@ func (s *store) awaitPublishing() (err error) {
 	return err
 }
 
-// show needs proof that each index is still the one that was written to.
+// show needs proof that each table's index is still the one that was written to.
 func (s *store) show(ctx context.Context, watermark uint64, unrefreshed []string) error {
-	if err := s.refresh(ctx, unrefreshed...); err != nil {
+	// The inspection judges an index that is closed or missing.
+	if err := s.refresh(ctx, "?ignore_unavailable=true", unrefreshed...); err != nil {
 		return err
 	}
-	switch lost, unproved, err := s.findLost(ctx); {
+	lost, unproved, err := s.findLost(ctx)
+	if err == nil && len(unproved) > 0 {
+		unproved, err = s.keepThoseOfTables(unproved)
+	}
+	switch {
 	case err != nil:
 		return err
 	case len(lost) > 0:
@@ -216,6 +221,14 @@ func (s *store) show(ctx context.Context, watermark uint64, unrefreshed []string
 		return fmt.Errorf("index %s is closed or lacks a primary shard, so the watermark waits; open it, mend it or delete it", unproved[0])
 	}
 	return s.storeWatermark(ctx, watermark)
+}
+
+// keepThoseOfTables leaves out the places that the watermark says nothing of, such as a dropped table's.
+func (s *store) keepThoseOfTables(places []string) ([]string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hasTable, err := keyed.PlacesOfTables(s.state.Entries)
+	return slices.DeleteFunc(places, func(place string) bool { return !hasTable[place] }), err
 }
 
 func (s *store) storeWatermark(ctx context.Context, watermark uint64) error {
@@ -234,12 +247,12 @@ func (s *store) Close() {
 type shards struct{ Failed int }
 
 // refresh lets searches see all that was written.
-func (s *store) refresh(ctx context.Context, places ...string) error {
+func (s *store) refresh(ctx context.Context, query string, places ...string) error {
 	for _, some := range paths(places) {
 		var answer struct {
 			Shards shards `json:"_shards"`
 		}
-		if err := s.Call(ctx, http.MethodPost, some+"/_refresh", nil, &answer); err != nil {
+		if err := s.Call(ctx, http.MethodPost, some+"/_refresh"+query, nil, &answer); err != nil {
 			return err
 		}
 		if answer.Shards.Failed > 0 {
