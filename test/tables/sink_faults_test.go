@@ -39,7 +39,8 @@ func TestFilesAndWebhooksOutlastCrashesAndChangesAmidRandomSQL(t *testing.T) {
 	for _, requests := range [][]string{
 		nil,
 		{fmt.Sprint("seek $name --to ", began)},
-		{"change $name --remove-table '*.t'", "change $name --add-table '*.t'"},
+		// Only t matches. A full name would be refused as a typo if the sinks had passed a DROP of that table.
+		{"change $name --remove-table '*.t*'", "change $name --add-table '*.t*'"},
 		{"change $name --snapshot --parts 2"},
 	} {
 		before := s.landed()
