@@ -659,3 +659,12 @@ This covers `git diff 23da641b 6881ad0a`, by reading. Tests that only gained cas
 | The script `limits/where-list-is-copied-for-each-table` | 78fb742f | **A little KINDER.** Its tables now exist first, so none comes by a DDL. On 1d1cce83, which has the bug, it does not hold, but only because `create` times out: it ends as "could not run", and never reaches the bound on memory |
 
 `TestASpecIsReadBackAsItWasPrinted` is back (`3ad7aaef`). The other two stay kinder, and are among the [leads](leads.md#withholding).
+
+A second reader took `6881ad0a..51533e5f`.
+
+| Test | Commit | Verdict |
+|---|---|---|
+| `sink_faults_test.go`: `*.t` became `*.t*` | 51533e5f | As strict. Only `t` matches, and the seed, workload and comparisons are the same |
+| The names of OpenSearch's backups | e6ac84dc | As strict |
+| Two cases of `TestACommandAnswersForAllThatACopyWouldLose` | dac12df8 | A little kinder, since neither played a plain rename any more. Those inputs are back |
+| `window_test.go`, `TestOpenSearch`, `TestAReaderWhoRunsTheMessages...` | 229be73f, 45d79297, 89365072 | Stricter |

@@ -547,3 +547,20 @@ The same five did not hold in both, for [the reasons above](#every-reproduction-
 - `record/known-frozen-http-worker` and `streams/older-export-drops-sink-identity`, which did not hold in `ef3b092d` either.
 
 The scripts of `operator`, `ops`, `outlets`, `outside` and `public` had etcd 3.7.4, and the others 3.4.16.
+
+## After the first fixes of `5f0f7990`
+
+| Check | Build | Result |
+|---|---|---|
+| The 172 reproductions of sinks, withholding, archives, restores, messages, tools and clients | `03e3aa98` | 170 hold, about twenty by a stop or a refusal. `k16-clear-starts-over-on-empty-disk` shows. `old-puller-ignores-rename-stop` cannot start beside this build, and has a patch in `reproductions/` |
+| `larkspur`, seed 1, once | `51533e5f` | All 15 checks. Lag p99 0.50 s, live in 1.07 times the floor, 794 s of CPU |
+| `larkspur-tables`, seed 1, once | `51533e5f` | Every promise. Lag p99 1.28 s, live in 1.18 times the floor, 874 s of CPU. The goals for rows' latency and for 1.1 times the floor are missed, as before |
+| Each test repeated for 30 s, in 25 packages of the core | `6626adf0` | One of 690 [failed by chance](bugs/reset-test-races-its-reader.md) |
+| Each test repeated for 5 s, in the 22 changed packages that simulate time | `51533e5f` | That same one, of 1,049. Half of them ran under 30 times |
+
+`pullers-fail`, `hot-range` and the other reproductions were not played, so what [the new relief](relief-by-rule.md) costs under faults is unknown.
+
+Four testers then spent about twenty minutes each on the fixes, and found 23 bugs. About half were new, and half were older bugs of the kind that had just been mended.
+The history check found another, which no unit test had: [an import that skipped a refill](bugs/import-skips-a-consumers-refill.md). It was on the main branch for over an hour, since each author ran only the nearest tests.
+
+The product grew from 130,181 lines to 138,125, of which 1,247 came with the work that had been held back. The plan was to add none.

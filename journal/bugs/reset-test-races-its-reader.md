@@ -4,6 +4,6 @@
 
 **Cause.** The test's own. Its reader began at once, and could take the whole message before the server came to the reset.
 
-**Fix.** It reads only once the server has closed the connection, and must still get the error and no message.
+**Fix.** It reads only once its own connection has ended, and must still get the error and no message. The first fix waited for the server to forget the connection, which comes just before the close, and failed one run in 900.
 
 **A false alarm beside it.** Seven tests of `tikv/unary` and `tikv/duplex` failed in that run too. Thousands of runs a minute had left every port in `TIME_WAIT`, so `listen` failed. Repeat tests with `net.ipv4.tcp_max_tw_buckets=0`, in a network namespace of their own.

@@ -8,10 +8,10 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -148,14 +148,11 @@ func TestAStalledReaderIsLeftAloneWhileThereIsRoom(t *testing.T) {
 }
 
 func TestAResetReachesAReaderAheadOfWhatItHasNotRead(t *testing.T) {
-	guard, dial := start(t, heapBytes)
-	stream, err := dial().Subscribe(t.Context(), &fairfeedv1.SubscribeRequest{Name: "reset"})
+	guard, dial := startPort(t, heapBytes)
+	conn := dial()
+	stream, err := fairfeedv1.NewFairfeedClient(conn).Subscribe(t.Context(), &fairfeedv1.SubscribeRequest{Name: "reset"})
 	if err == nil {
-		for open := 1; open > 0; time.Sleep(time.Millisecond) { // A read that began sooner could take the whole message.
-			guard.mu.Lock()
-			open = len(guard.conns)
-			guard.mu.Unlock()
-		}
+		conn.WaitForStateChange(t.Context(), connectivity.Ready) // A read that began sooner could take the whole message.
 		_, err = stream.Recv()
 	}
 	if status.Code(err) != codes.Unavailable {

@@ -141,6 +141,8 @@ func TestACommandAnswersForAllThatACopyWouldLose(t *testing.T) {
 		"both of its names":                {"", renamed, "1 !b, !x", "t(a c) u(d)"},
 		"a table's former name":            {"", "> 1 t a; 1 t a > 1 u a b", "1 ||!shop.t", "it was shop.t"},
 		"that name, in a condition":        {"", "> 1 t a; 1 t a > 1 u a b", "1 |shop.t: a = 1", "it was shop.t"},
+		"a plain rename":                   {"", "> 1 t a; 1 t a > 1 u a", "1 ||!shop.t", "every column of shop.t"},
+		"a plain rename, and a condition":  {"", "> 1 t a; 1 t a > 1 u a", "1 |shop.t: a = 1", "every column of shop.t"},
 		"a converted column's former name": {"", "> 1 t a b; 1 t a b > 1 t a x=3", "1 !b", `"x", which was "b", would not be left out`},
 		"a copy of an earlier shape":       {"", "> 1 t a b, > 2 u a b; 1 t a b > 1 t a b c", "1 ||!shop.t", "every column of shop.t"},
 		"a copy of a dropped table":        {"", "> 1 t a b, > 2 u a b; 1 t a b >", "1 ||!shop.t", "every column of shop.t"},
