@@ -238,6 +238,13 @@ func startSeaweed(t *testing.T) *seaweed {
 	shell.Stdin = strings.NewReader("s3tables.bucket -create -name warehouse -account 000000000000\n")
 	check(t, shell.Run())
 	check(t, s.client().MakeBucket(t.Context(), "lake", minio.MakeBucketOptions{}))
+	// A write waits while its bucket's volumes are made. In the server's first 15 s that outlasts a sink's check.
+	for _, bucket := range []string{"lake", "warehouse"} {
+		await(t, "SeaweedFS has volumes for "+bucket, func() bool {
+			response, err := http.Get(fmt.Sprintf("http://%s:%s/vol/grow?collection=%s&count=7", host, ports["master.port"], bucket))
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
 	return s
 }
 

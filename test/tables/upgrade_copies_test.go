@@ -59,8 +59,6 @@ func sinkAt(uri string) string { return "--sink '" + uri + "' " }
 
 func (u *upgrade) copyWithEarlierKinds() {
 	kafka, bucket := startBrokers(u.t), startSeaweed(u.t)
-	// The server's first write waits for its volumes, which can outlast a sink's check.
-	must(bucket.client().PutObject(u.t.Context(), "lake", "first", strings.NewReader("."), 1, minio.PutObjectOptions{}))
 	databases := []*database{startDatabase(u.t, mySQL), startDatabase(u.t, mariaDB), startDatabase(u.t, postgreSQL)}
 	for _, source := range []*session{u.shop, u.people} {
 		for _, d := range databases {
