@@ -1329,7 +1329,7 @@ class Table(_message.Message):
     def __init__(self, id: _Optional[int] = ..., database: _Optional[str] = ..., name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., virtual_columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., indexes: _Optional[_Iterable[_Union[Index, _Mapping]]] = ..., handle: _Optional[_Union[Table.Handle, str]] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., charset: _Optional[str] = ..., collation: _Optional[str] = ..., comment: _Optional[str] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ["after", "before", "converted", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot"]
+    __slots__ = ["after", "before", "converted", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot", "withheld_columns"]
     class Removal(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class ConvertedEntry(_message.Message):
@@ -1352,6 +1352,7 @@ class TableChange(_message.Message):
     REPLACED_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     TRUNCATE: TableChange.Removal
+    WITHHELD_COLUMNS_FIELD_NUMBER: _ClassVar[int]
     after: Table
     before: Table
     converted: _containers.ScalarMap[int, int]
@@ -1362,7 +1363,8 @@ class TableChange(_message.Message):
     removal: TableChange.Removal
     replaced: bool
     snapshot: bool
-    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ..., converted: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    withheld_columns: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ..., converted: _Optional[_Mapping[int, int]] = ..., withheld_columns: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Tables(_message.Message):
     __slots__ = ["more", "tables"]

@@ -6721,9 +6721,11 @@ type TableChange struct {
 	// The statement that has destroyed the rows of the table or partitions that after lacks.
 	Removal TableChange_Removal `protobuf:"varint,9,opt,name=removal,proto3,enum=fairfeed.v1.TableChange_Removal" json:"removal,omitempty"`
 	// Only for a Kafka sink with ddl=true: by the id of each column that was converted, the id that it had.
-	Converted     map[int64]int64 `protobuf:"bytes,10,rep,name=converted,proto3" json:"converted,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Converted map[int64]int64 `protobuf:"bytes,10,rep,name=converted,proto3" json:"converted,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The ids of before's columns that after lacks only because the rules now leave them out. The source has not dropped them.
+	WithheldColumns []int64 `protobuf:"varint,11,rep,packed,name=withheld_columns,json=withheldColumns,proto3" json:"withheld_columns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableChange) Reset() {
@@ -6822,6 +6824,13 @@ func (x *TableChange) GetRemoval() TableChange_Removal {
 func (x *TableChange) GetConverted() map[int64]int64 {
 	if x != nil {
 		return x.Converted
+	}
+	return nil
+}
+
+func (x *TableChange) GetWithheldColumns() []int64 {
+	if x != nil {
+		return x.WithheldColumns
 	}
 	return nil
 }
@@ -9238,7 +9247,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x9e\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xc9\x04\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
@@ -9250,7 +9259,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bold_rows\x18\b \x01(\bR\aoldRows\x12:\n" +
 	"\aremoval\x18\t \x01(\x0e2 .fairfeed.v1.TableChange.RemovalR\aremoval\x12E\n" +
 	"\tconverted\x18\n" +
-	" \x03(\v2'.fairfeed.v1.TableChange.ConvertedEntryR\tconverted\x1a<\n" +
+	" \x03(\v2'.fairfeed.v1.TableChange.ConvertedEntryR\tconverted\x12)\n" +
+	"\x10withheld_columns\x18\v \x03(\x03R\x0fwithheldColumns\x1a<\n" +
 	"\x0eConvertedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\":\n" +

@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -83,8 +84,22 @@ func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeed
 	if len(s.rules.list.awaited) > 0 {
 		after.match(s.matched)
 	}
-	narrowed.After, err = after.narrowed()
+	if narrowed.After, err = after.narrowed(); before.sent && err == nil && narrowed.After != c.After {
+		narrowed.WithheldColumns = withheldColumns(c, narrowed)
+	}
 	return narrowed, err
+}
+
+// withheldColumns returns the ids of those that a narrowed change takes away, and whose values may live on in the whole table.
+func withheldColumns(whole, narrowed *fairfeedv1.TableChange) (ids []int64) {
+	byID := pairing{sameID}
+	for origin, column := range origins(whole.Before, whole.After, asAltered) {
+		if hasColumn(narrowed.Before, origin, byID) && !hasColumn(narrowed.After, column, byID) {
+			ids = append(ids, origin.Id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 func (s *Stream) viewAt(ts uint64, table *fairfeedv1.Table) view {

@@ -197,3 +197,19 @@ func BenchmarkNarrow(b *testing.B) {
 		})
 	}
 }
+
+func TestAChangeTellsAWithheldColumnFromADroppedOne(t *testing.T) {
+	for after, want := range map[string][]int64{
+		"1 t a x c": {2}, "1 t a x=4 c": {2}, "1 t a c=3": nil, "1 t a b c x": nil, "1 t a y c": nil, "1 t a x=3": {3},
+	} {
+		before := tableOf("1 t a b c")
+		s, _ := open(t, "!x", before)
+		var got []int64
+		for _, c := range must(s.Alter(2, []*fairfeedv1.TableChange{{Before: before, After: tableOf(after)}})) {
+			got = c.WithheldColumns
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s withholds %v, want %v", after, got, want)
+		}
+	}
+}

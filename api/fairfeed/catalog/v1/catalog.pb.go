@@ -1085,6 +1085,8 @@ type Head struct {
 	SettingUnixMs []int64 `protobuf:"varint,132,rep,packed,name=setting_unix_ms,json=settingUnixMs,proto3" json:"setting_unix_ms,omitempty"`
 	// When its Terms last changed, or 0 if the settings' own times must do.
 	TermsUnixMs int64 `protobuf:"varint,200,opt,name=terms_unix_ms,json=termsUnixMs,proto3" json:"terms_unix_ms,omitempty"`
+	// What update_unix_ms was when that was stored. Release 5f0f7990 sets a sink or a copy later, and keeps both fields as they are.
+	TermsKnownUnixMs int64 `protobuf:"varint,202,opt,name=terms_known_unix_ms,json=termsKnownUnixMs,proto3" json:"terms_known_unix_ms,omitempty"`
 	// Whether its sink is from before release 5f0f7990, and so has no audit and no late clears unless its URI asks.
 	FormerDefaults bool `protobuf:"varint,201,opt,name=former_defaults,json=formerDefaults,proto3" json:"former_defaults,omitempty"`
 	// The name's claim must have this stamp before it is served. If it is below accept_ts, an earlier release wrote that, which stands for it.
@@ -1426,6 +1428,13 @@ func (x *Head) GetSettingUnixMs() []int64 {
 func (x *Head) GetTermsUnixMs() int64 {
 	if x != nil {
 		return x.TermsUnixMs
+	}
+	return 0
+}
+
+func (x *Head) GetTermsKnownUnixMs() int64 {
+	if x != nil {
+		return x.TermsKnownUnixMs
 	}
 	return 0
 }
@@ -2517,7 +2526,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"noticed_ts\x18\x02 \x01(\x04R\tnoticedTs\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xb3\x15\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe3\x15\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2561,7 +2570,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0funused_sessions\x18T \x01(\v2!.fairfeed.puller.v1.EndedSessionsR\x0eunusedSessions\x12$\n" +
 	"\x0eupdate_unix_ms\x18\x1d \x01(\x03R\fupdateUnixMs\x12'\n" +
 	"\x0fsetting_unix_ms\x18\x84\x01 \x03(\x03R\rsettingUnixMs\x12#\n" +
-	"\rterms_unix_ms\x18\xc8\x01 \x01(\x03R\vtermsUnixMs\x12(\n" +
+	"\rterms_unix_ms\x18\xc8\x01 \x01(\x03R\vtermsUnixMs\x12.\n" +
+	"\x13terms_known_unix_ms\x18\xca\x01 \x01(\x03R\x10termsKnownUnixMs\x12(\n" +
 	"\x0fformer_defaults\x18\xc9\x01 \x01(\bR\x0eformerDefaults\x12\x14\n" +
 	"\x05stamp\x18d \x01(\x04R\x05stamp\x12\x1f\n" +
 	"\vprior_stamp\x18e \x01(\x04R\n" +

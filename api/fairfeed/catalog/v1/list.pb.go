@@ -156,7 +156,9 @@ type AllowList struct {
 	// Streams scan what the commands up to then have newly sent, since an exact snapshot would have missed that.
 	ScansUntilTs uint64 `protobuf:"varint,13,opt,name=scans_until_ts,json=scansUntilTs,proto3" json:"scans_until_ts,omitempty"`
 	// The upgrade from format 4 has put *.* among its rules for new tables, and no operator.
-	IsUpgraded    bool `protobuf:"varint,14,opt,name=is_upgraded,json=isUpgraded,proto3" json:"is_upgraded,omitempty"`
+	IsUpgraded bool `protobuf:"varint,14,opt,name=is_upgraded,json=isUpgraded,proto3" json:"is_upgraded,omitempty"`
+	// When the entries recorded their tables, or 0 in a list of format 4.
+	RecordedTs    uint64 `protobuf:"varint,15,opt,name=recorded_ts,json=recordedTs,proto3" json:"recorded_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,13 @@ func (x *AllowList) GetIsUpgraded() bool {
 	return false
 }
 
+func (x *AllowList) GetRecordedTs() uint64 {
+	if x != nil {
+		return x.RecordedTs
+	}
+	return 0
+}
+
 type FormerList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its rules, unless they are those of the next later list.
@@ -388,7 +397,9 @@ type Verdict struct {
 	Hides      []string         `protobuf:"bytes,5,rep,name=hides,proto3" json:"hides,omitempty"`
 	Conditions []*PastCondition `protobuf:"bytes,6,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// What statuses must name, since it was allowed then and no rule names it.
-	Lacks         []string `protobuf:"bytes,7,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	Lacks []string `protobuf:"bytes,7,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// The physical ids whose rows are left out, since an exchange has brought them from a table that was withheld.
+	HiddenIds     []int64 `protobuf:"varint,8,rep,packed,name=hidden_ids,json=hiddenIds,proto3" json:"hidden_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +483,13 @@ func (x *Verdict) GetLacks() []string {
 	return nil
 }
 
+func (x *Verdict) GetHiddenIds() []int64 {
+	if x != nil {
+		return x.HiddenIds
+	}
+	return nil
+}
+
 type PastCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its place in AllowList.conditions.
@@ -543,6 +561,8 @@ type ListedTable struct {
 	PartitionSteps []int64 `protobuf:"zigzag64,8,rep,packed,name=partition_steps,json=partitionSteps,proto3" json:"partition_steps,omitempty"`
 	// Its stored columns, if some are withheld.
 	Columns []*ListedColumn `protobuf:"bytes,9,rep,name=columns,proto3" json:"columns,omitempty"`
+	// The columns that its conditions test.
+	Tested []*ListedColumn `protobuf:"bytes,12,rep,name=tested,proto3" json:"tested,omitempty"`
 	// For a past version: when it began, and when the next one did.
 	SinceTs       uint64 `protobuf:"varint,10,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	UntilTs       uint64 `protobuf:"varint,11,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
@@ -639,6 +659,13 @@ func (x *ListedTable) GetPartitionSteps() []int64 {
 func (x *ListedTable) GetColumns() []*ListedColumn {
 	if x != nil {
 		return x.Columns
+	}
+	return nil
+}
+
+func (x *ListedTable) GetTested() []*ListedColumn {
+	if x != nil {
+		return x.Tested
 	}
 	return nil
 }
@@ -766,7 +793,7 @@ var File_fairfeed_catalog_v1_list_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xfa\x04\n" +
+	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x9b\x05\n" +
 	"\tAllowList\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x19\n" +
 	"\bsince_ts\x18\x02 \x01(\x04R\asinceTs\x128\n" +
@@ -787,7 +814,9 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\aopen_ts\x18\f \x01(\x04R\x06openTs\x12$\n" +
 	"\x0escans_until_ts\x18\r \x01(\x04R\fscansUntilTs\x12\x1f\n" +
 	"\vis_upgraded\x18\x0e \x01(\bR\n" +
-	"isUpgraded\"H\n" +
+	"isUpgraded\x12\x1f\n" +
+	"\vrecorded_ts\x18\x0f \x01(\x04R\n" +
+	"recordedTs\"H\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vORIGIN_OPEN\x10\x01\x12\x15\n" +
@@ -801,7 +830,7 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"new_tables\x18\x04 \x03(\tR\tnewTables\x12\x1d\n" +
 	"\n" +
 	"is_lenient\x18\x05 \x01(\bR\tisLenient\x122\n" +
-	"\x04list\x18\x06 \x01(\v2\x1e.fairfeed.catalog.v1.AllowListR\x04list\"\xca\x02\n" +
+	"\x04list\x18\x06 \x01(\v2\x1e.fairfeed.catalog.v1.AllowListR\x04list\"\xe9\x02\n" +
 	"\aVerdict\x12\x19\n" +
 	"\bsince_ts\x18\x01 \x01(\x04R\asinceTs\x12\x19\n" +
 	"\buntil_ts\x18\x02 \x01(\x04R\auntilTs\x12\x19\n" +
@@ -811,7 +840,9 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x06 \x03(\v2\".fairfeed.catalog.v1.PastConditionR\n" +
 	"conditions\x12\x14\n" +
-	"\x05lacks\x18\a \x03(\tR\x05lacks\"D\n" +
+	"\x05lacks\x18\a \x03(\tR\x05lacks\x12\x1d\n" +
+	"\n" +
+	"hidden_ids\x18\b \x03(\x03R\thiddenIds\"D\n" +
 	"\x05Table\x12\x15\n" +
 	"\x11TABLE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eTABLE_WITHHELD\x10\x01\x12\x10\n" +
@@ -821,7 +852,7 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\acolumns\x18\x02 \x03(\v2/.fairfeed.catalog.v1.PastCondition.ColumnsEntryR\acolumns\x1aO\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.fairfeed.v1.ColumnR\x05value:\x028\x01\"\xf1\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.fairfeed.v1.ColumnR\x05value:\x028\x01\"\xac\x03\n" +
 	"\vListedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x14\n" +
@@ -832,7 +863,8 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\aaliases\x18\x06 \x03(\v2 .fairfeed.catalog.v1.ColumnAliasR\aaliases\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x03R\x02id\x12'\n" +
 	"\x0fpartition_steps\x18\b \x03(\x12R\x0epartitionSteps\x12;\n" +
-	"\acolumns\x18\t \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\acolumns\x12\x19\n" +
+	"\acolumns\x18\t \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\acolumns\x129\n" +
+	"\x06tested\x18\f \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\x06tested\x12\x19\n" +
 	"\bsince_ts\x18\n" +
 	" \x01(\x04R\asinceTs\x12\x19\n" +
 	"\buntil_ts\x18\v \x01(\x04R\auntilTs\"5\n" +
@@ -882,12 +914,13 @@ var file_fairfeed_catalog_v1_list_proto_depIdxs = []int32{
 	9,  // 8: fairfeed.catalog.v1.PastCondition.columns:type_name -> fairfeed.catalog.v1.PastCondition.ColumnsEntry
 	7,  // 9: fairfeed.catalog.v1.ListedTable.aliases:type_name -> fairfeed.catalog.v1.ColumnAlias
 	8,  // 10: fairfeed.catalog.v1.ListedTable.columns:type_name -> fairfeed.catalog.v1.ListedColumn
-	10, // 11: fairfeed.catalog.v1.PastCondition.ColumnsEntry.value:type_name -> fairfeed.v1.Column
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 11: fairfeed.catalog.v1.ListedTable.tested:type_name -> fairfeed.catalog.v1.ListedColumn
+	10, // 12: fairfeed.catalog.v1.PastCondition.ColumnsEntry.value:type_name -> fairfeed.v1.Column
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_list_proto_init() }
