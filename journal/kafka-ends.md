@@ -13,7 +13,34 @@ Three finds had one root: the sink believed what a broker said of a partition's 
 | In `--data-dir` | A part moves |
 | In the receipt of each acknowledgement | Chosen. It costs no write, and seeks, changes, exports and imports already carry receipts or drop them |
 
-A receipt must be short, so it has the last 256 partitions, at about 12 bytes each. [The others are an open bug](bugs/older-partitions-go-back-unnoticed.md).
+## More ends than an acknowledgement holds
+
+At first a receipt had the last 256 partitions, and [forgot the others](bugs/older-partitions-go-back-unnoticed.md).
+
+| Option | Why not |
+|---|---|
+| Every end in every receipt | Chosen for keys, which have one topic. For 10,000 tables it is 300 KB, where all of a cluster's positions have 100 KiB a second |
+| The latest partition of each broker | It shows a restore or an empty disk, but an unclean election is one partition's |
+| A record in the register for each end | A busy sink would leave tens of millions in the segment that compaction does not touch, and each start would parse them |
+| Pages of ends in the register | Chosen for tables. A restore takes the register back too, but the register's own end is in the receipt |
+
+The fear was that watermarks, which go to every partition, would rewrite all the pages at each flush. But a lost watermark loses no row, so such an end is only dropped.
+A seek with a snapshot must void the pages, as it does the receipts. So both have the epoch since which ends have been kept.
+
+## When others write too
+
+An offset proves nothing once [somebody else can reach it](bugs/running-part-hides-lost-records.md). None of the first four was built:
+
+| Option | Why not |
+|---|---|
+| `OffsetForLeaderEpoch` | It needs the batch's exact epoch, which no answer to a write has. One from stale metadata would stop a sound sink. A restore of the controllers also brings an epoch back |
+| The producer's sequence numbers, or `DescribeProducers` | A broker takes any number from a producer that it has no trace of, and forgets one after a day |
+| Parts read each other's receipts before each commit | A receipt trails its commit, and other producers have none |
+| Fetch the last batch at each commit | It could double the traffic |
+| Fetch it after an election | Chosen. The epoch only says when to look, so a wrong one costs a fetch |
+
+Since an epoch can come back, the latest batch is also fetched at each start and every 10 s. A restore takes that batch first.
+What no fetch can show is a loss whose place compaction or retention has since emptied, with the partition grown past its former end by others.
 
 ## Telling a loss from a stale answer
 

@@ -1,12 +1,13 @@
-# A loss of records goes unnoticed in partitions that were written long ago
+# A loss of records went unnoticed in partitions that were written long ago
 
 **Found by** reading the fix of [an unnoticed restore](restored-kafka-goes-unnoticed.md).
 
-**How it shows** A sink writes over 256 partitions. While it is paused or moves, one that is not among the last 256 loses records, and no other does. A running sink knows them all, and a restore of the whole cluster shows in the latest.
-With several parts the 256 are divided among them.
+**How it showed** A sink wrote over 256 partitions. While it was paused or moved, one that was not among the last 256 lost records, and no other did.
 
-**Cause** An acknowledgement must be short.
+**Cause** An acknowledgement must be short, and the other ends were forgotten.
 
-**What is left to try** Store the other ends in the register. With watermarks every partition is written at each flush, so that must be rationed, and a window would remain.
+**Fix** An end of a table's topic leaves the acknowledgement only once the register has it. A topic of keys has no register, so its acknowledgements have every end. See [the ends of partitions](../kafka-ends.md#more-ends-than-an-acknowledgement-holds).
 
-**Test** `TestEveryPartitionsEndOutlastsAProcess`, which is expected to fail.
+**Cost** About 10 bytes for each partition in an acknowledgement. A sink of keys stops if its parts times its partitions pass 50,000. A sink of tables whose rows keep going to over 512 partitions adds a transaction to each flush, and its register takes longer to read until Kafka compacts it.
+
+**Test** `TestEveryPartitionsEndOutlastsAProcess` and `TestATopicOfKeysIsRefusedIfItsEndsCouldNotBeStored`.

@@ -226,6 +226,11 @@ func (c *Cluster) AwaitReplicas(ctx context.Context) error {
 	return fmt.Errorf("waiting for the replicas: %w", context.Cause(ctx))
 }
 
+// PartitionDir returns the folder in which a broker keeps a partition.
+func (c *Cluster) PartitionDir(id int, topic string, partition int32) string {
+	return filepath.Join(c.path(id, "data"), fmt.Sprint(topic, "-", partition))
+}
+
 // Kill ends a broker with SIGKILL.
 func (c *Cluster) Kill(id int) { c.processes[id].Kill() }
 

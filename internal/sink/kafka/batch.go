@@ -34,6 +34,13 @@ type batch struct {
 	encoded []byte
 }
 
+// batchID tells a batch from any other at its offset. Compaction keeps what it is made of.
+type batchID uint32
+
+func newBatchID(producer int64, epoch int16, sequence int32) batchID {
+	return batchID(crc32.Checksum(kbin.AppendInt32(kbin.AppendInt16(kbin.AppendInt64(nil, producer), epoch), sequence), castagnoli))
+}
+
 // batchedBytes is at least what a record adds to a batch.
 func batchedBytes(record *kgo.Record) int {
 	const lengthsBytes, headerLengthsBytes = 24, 3

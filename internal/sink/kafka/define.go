@@ -39,6 +39,9 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			if err := w.readRegister(); err != nil {
 				return err
 			}
+			if s.Listed != nil {
+				w.loadPages()
+			}
 		} else if err := w.checkNoneLost(); err != nil {
 			return err
 		}

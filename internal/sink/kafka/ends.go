@@ -3,10 +3,8 @@ package kafka
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"maps"
 	"math"
 	"slices"
@@ -21,90 +19,114 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// A topic keeps its id when Kafka is restored, elects an unclean leader or loses an only replica. Only its offsets show that
-// records are gone. So the sink remembers where its last batch ended in each partition, and its acknowledgements store that.
+// A topic keeps its id when Kafka is restored, elects an unclean leader or loses an only replica. So the sink remembers its last batch
+// in each partition. A partition that is shorter has lost that batch. So has one with another batch in its place, as when other parts
+// or other producers have written since. To see that takes a fetch, which the sink makes once the partition has had an election.
 
 const (
-	// storedEnds is how many ends the parts' acknowledgements hold between them. Each part's has at least leastStoredEnds.
-	storedEnds, leastStoredEnds = 256, 4
 	// lostEnd marks a partition whose gap may have been filled, by an aborted batch that landed there or by a part that goes on.
 	lostEnd = math.MaxInt64
 	// recheckInterval is how often a writer looks at the settings and ends of some of its topics.
 	recheckInterval = 10 * time.Second
+	// verifyTries outlasts an ordinary election.
+	verifyTries = 12
 )
-
-// ends has the offset that each partition is known to have reached, by endKey.
-type ends struct {
-	byKey map[uint64]end
-	// writes counts the batches that were noted.
-	writes int
-}
-
-type end struct {
-	offset    int64
-	lastWrite int
-}
-
-// endKey is stored. A topic that is made again has other keys.
-func (d *description) endKey(partition int32) uint64 {
-	hash := fnv.New64a()
-	_, _ = fmt.Fprint(hash, d.topicID, "/", d.name, "/", partition)
-	return hash.Sum64()
-}
-
-func (e *ends) raise(key uint64, offset int64) {
-	if e.byKey == nil {
-		e.byKey = map[uint64]end{}
-	}
-	if offset > e.byKey[key].offset {
-		e.writes++
-		e.byKey[key] = end{offset, e.writes}
-	}
-}
-
-// load takes what Ends has returned.
-func (e *ends) load(stored []byte) {
-	for len(stored) > 8 {
-		offset, size := binary.Varint(stored[8:])
-		if size <= 0 {
-			return
-		}
-		e.raise(binary.BigEndian.Uint64(stored), offset)
-		stored = stored[8+size:]
-	}
-}
-
-// Ends implements destination.Log. It has the partitions that were written last, with the latest at the end.
-func (w *writer) Ends() (stored []byte) {
-	known := w.ends.byKey
-	keys := slices.SortedFunc(maps.Keys(known), func(a, b uint64) int { return cmp.Compare(known[a].lastWrite, known[b].lastWrite) })
-	for _, key := range keys[max(0, len(keys)-max(storedEnds/w.part.Count, leastStoredEnds)):] {
-		stored = binary.AppendVarint(binary.BigEndian.AppendUint64(stored, key), known[key].offset)
-	}
-	return stored
-}
 
 func (w *writer) knowsNoEnd(topic *description) bool {
 	for partition := range int32(topic.allPartitions) {
-		if w.ends.byKey[topic.endKey(partition)].offset > 0 {
+		if w.ends.byKey[topic.endKey(partition)] != nil {
 			return false
 		}
 	}
 	return true
 }
 
-// noteEnds follows confirmTopic, since a topic that was made again has gone back too.
-func (w *writer) noteEnds() (err error) {
+// noteEnds takes the open transaction's topics as they are now, by name. None has been made again, which also takes a topic back.
+func (w *writer) noteEnds(now map[string]*description) error {
 	for name, took := range w.producer.taken {
-		topic := w.topics[name.topic]
+		topic, e := w.topics[name.topic], &w.ends
 		key := topic.endKey(name.number)
-		if took.hasGoneBack || took.first < w.ends.byKey[key].offset {
-			took.end, err = lostEnd, errLostRecords(topic.name, name.number)
+		if took.hasGoneBack || took.first < e.highest(key).offset {
+			return w.markLost(topic, name.number)
 		}
-		w.ends.raise(key, took.end)
+		if err := w.verifyEnds(w.ctx, topic, name.number, now[name.topic].leaderEpochs[name.number]); err != nil {
+			return err
+		}
+		rank := e.recent[key]
+		e.put(key, end{took.end, took.last, topic.leaderEpochs[name.number]}) // An election since then may have come after the batch.
+		if !w.transaction.topics[name.topic] {
+			e.recent[key] = rank
+		} else if !w.part.Tables || name.topic != w.topic {
+			e.latest = key
+		}
+		delete(w.producer.taken, name)
 	}
-	clear(w.producer.taken)
-	return err
+	for name, found := range now {
+		w.topics[name].leaderEpochs = found.leaderEpochs
+	}
+	return nil
+}
+
+// verifyEnds fails if another batch has taken the place of one that a partition had confirmed. It is as long as those were.
+func (w *writer) verifyEnds(ctx context.Context, topic *description, partition, leaderEpoch int32) error {
+	key, elected := topic.endKey(partition), false
+	for _, at := range w.ends.byKey[key] {
+		if at.leaderEpoch == leaderEpoch {
+			continue
+		}
+		switch replaced, err := w.isReplaced(ctx, topic, partition, leaderEpoch, at); {
+		case err != nil:
+			return fmt.Errorf("looking for the last records that partition %d of topic %s has confirmed: %w", partition, topic.name, err)
+		case replaced:
+			return w.markLost(topic, partition)
+		}
+		elected = true
+	}
+	if highest := w.ends.highest(key); elected {
+		highest.leaderEpoch = leaderEpoch
+		w.ends.put(key, highest)
+	}
+	return nil
+}
+
+// isReplaced is false if retention or compaction has left no batch at that offset.
+func (w *writer) isReplaced(ctx context.Context, topic *description, partition, leaderEpoch int32, at end) (bool, error) {
+	r := w.newReader(ctx, topic)
+	defer r.close()
+	r.isolation = readUncommitted
+	for failures := 1; ; failures++ {
+		request, leader, err := r.prepareFetch(partition, at.offset-1)
+		var answer kmsg.FetchResponseTopicPartition
+		if err == nil {
+			wanted := &request.Topics[0].Partitions[0]
+			wanted.PartitionMaxBytes, wanted.CurrentLeaderEpoch, request.MinBytes = 1, leaderEpoch, 0
+			answer, err = r.fetch(leader, request)
+		}
+		var found kmsg.RecordBatch
+		switch {
+		case errors.Is(err, kerr.OffsetOutOfRange):
+			return false, nil
+		case err == nil && found.ReadFrom(answer.RecordBatches) == nil:
+			return found.FirstOffset < at.offset && newBatchID(found.ProducerID, found.ProducerEpoch, found.FirstSequence) != at.batch, nil
+		case err == nil && answer.HighWatermark >= at.offset:
+			return false, nil
+		case errors.Is(err, kerr.FencedLeaderEpoch): // There has been another election.
+			found := description{name: topic.name}
+			if describe(ctx, r.client, &found) == nil {
+				leaderEpoch = max(leaderEpoch, found.leaderEpochs[partition])
+			}
+		case isFinal(err):
+			return false, err
+		}
+		if r.leaders = nil; failures == verifyTries || !retries.Sleep(ctx, failures) {
+			return false, cmp.Or(err, error(kerr.OffsetNotAvailable))
+		}
+	}
+}
+
+func (w *writer) markLost(topic *description, partition int32) error {
+	w.ends.put(topic.endKey(partition), end{offset: lostEnd})
+	return errLostRecords(topic.name, partition)
 }
 
 func errLostRecords(topic string, partition int32) error {
@@ -122,23 +144,27 @@ func (w *writer) listEnds(ctx context.Context, topics ...*description) (map[stri
 	all := map[string][]int64{}
 	for _, topic := range topics {
 		for partition := range int32(len(listed[topic.name])) {
-			offset := listed[topic.name][partition].Offset
-			if known := w.ends.byKey[topic.endKey(partition)].offset; offset < known {
-				if offset, err = w.findEndAbove(ctx, topic, partition, known); err != nil {
-					return nil, err
-				}
+			found := end{offset: listed[topic.name][partition].Offset, leaderEpoch: listed[topic.name][partition].LeaderEpoch}
+			if known := w.ends.highest(topic.endKey(partition)).offset; found.offset < known {
+				found, err = w.findEndAbove(ctx, topic, partition, known)
 			}
-			all[topic.name] = append(all[topic.name], offset)
+			if err == nil {
+				err = w.verifyEnds(ctx, topic, partition, found.leaderEpoch)
+			}
+			if err != nil {
+				return nil, err
+			}
+			all[topic.name] = append(all[topic.name], found.offset)
 		}
 	}
 	return all, nil
 }
 
 // findEndAbove asks every broker, since any one may be out of date. It writes nothing, which would cover up a small loss.
-func (w *writer) findEndAbove(ctx context.Context, topic *description, partition int32, known int64) (int64, error) {
+func (w *writer) findEndAbove(ctx context.Context, topic *description, partition int32, known int64) (end, error) {
 	type answer struct {
-		offset int64
-		err    error
+		end
+		err error
 	}
 	brokers := w.fetcher.client.DiscoveredBrokers()
 	answers := make(chan answer, len(brokers))
@@ -148,46 +174,46 @@ func (w *writer) findEndAbove(ctx context.Context, topic *description, partition
 	defer cancel()
 	for _, broker := range brokers {
 		asking.Go(func() {
-			offset, err := askEnd(ctx, broker, topic.name, partition)
-			answers <- answer{offset, err}
+			found, err := askEnd(ctx, broker, topic.name, partition)
+			answers <- answer{found, err}
 		})
 	}
 	var doubt error
 	for range brokers {
 		switch a := <-answers; {
 		case a.err == nil && a.offset >= known:
-			return a.offset, nil
+			return a.end, nil
 		case !errors.Is(a.err, kerr.NotLeaderForPartition) && !errors.Is(a.err, kerr.UnknownTopicOrPartition):
 			doubt = cmp.Or(doubt, a.err)
 		}
 	}
 	if doubt != nil {
-		return 0, fmt.Errorf("no broker shows all that partition %d of topic %s has confirmed: %w", partition, topic.name, doubt)
+		return end{}, fmt.Errorf("no broker shows all that partition %d of topic %s has confirmed: %w", partition, topic.name, doubt)
 	}
 	found := description{name: topic.name}
 	if err := describe(ctx, w.fetcher.client, &found); err != nil || found.topicID != topic.topicID {
-		return 0, cmp.Or(err, errMadeAgain)
+		return end{}, cmp.Or(err, errMadeAgain)
 	}
 	if w.part.Count > 1 {
-		w.ends.raise(topic.endKey(partition), lostEnd)
+		return end{}, w.markLost(topic, partition)
 	}
-	return 0, errLostRecords(topic.name, partition)
+	return end{}, errLostRecords(topic.name, partition)
 }
 
-func askEnd(ctx context.Context, broker *kgo.Broker, topic string, partition int32) (int64, error) {
+func askEnd(ctx context.Context, broker *kgo.Broker, topic string, partition int32) (end, error) {
 	wanted, request := kmsg.NewListOffsetsRequestTopicPartition(), kmsg.NewPtrListOffsetsRequest()
 	wanted.Partition, wanted.Timestamp = partition, -1
 	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{wanted}}}
 	response, err := request.RequestWith(ctx, broker)
 	if err != nil {
-		return 0, err
+		return end{}, err
 	}
 	for _, topic := range response.Topics {
 		for _, answer := range topic.Partitions {
-			return answer.Offset, kerr.ErrorForCode(answer.ErrorCode)
+			return end{offset: answer.Offset, leaderEpoch: answer.LeaderEpoch}, kerr.ErrorForCode(answer.ErrorCode)
 		}
 	}
-	return 0, errUnanswered
+	return end{}, errUnanswered
 }
 
 // proveEnds gives each partition of a topic a record that is aborted, and returns their offsets. A broker that is cut off from
@@ -234,6 +260,7 @@ func (w *writer) recheck() error {
 			return err
 		}
 	}
+	w.ends.doubtLatest()
 	if _, err := w.listEnds(ctx, topics...); destination.IsPermanent(err) {
 		return err
 	}

@@ -2,19 +2,25 @@ package kafka
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
 // intercept lets answer stand in for the brokers whenever it returns a response.
@@ -74,7 +80,7 @@ func TestABatchThatLandsBelowTheLastStopsTheSinkForGood(t *testing.T) {
 	f := newFixture(t)
 	w := f.openTables("{table}?")
 	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")))
-	w.ends.raise(w.topics[f.prefix+"t"].endKey(0), 4) // The batch that finds the gap also fills it.
+	w.ends.put(w.topics[f.prefix+"t"].endKey(0), end{offset: 4}) // The batch that finds the gap also fills it.
 	sinktest.Stops(t, w.deliver(edit(5, 2, "", "2=b"), edit(5, 3, "", "3=c"), edit(5, 4, "", "4=d")), "has lost records")
 	w.Close()
 	sinktest.Stops(t, f.openTables("{table}?", succeeding(w.writer)).list(newDefinition(5, "t")), "has lost records")
@@ -99,7 +105,7 @@ func TestAClearTakesNoDeposedLeadersWordForTheEnd(t *testing.T) {
 	must(t, deliver(f.begin("", 8), "k=1"))
 	f.listEndsAsZero(func() bool { return true })
 	w := f.begin("", 9)
-	w.ends = ends{} // as if another part had written the row
+	w.ends = newEnds() // as if another part had written the row
 	w.ours.Store(f.orders, w.topicID)
 	must(t, w.Clear(prefix("k"), 0), deliver(w, "k=end"))
 	f.expect("k=1", "k=", "clear", "k=end")
@@ -195,18 +201,63 @@ func TestATopicIsMadeUnderABoundThatTheUserMayNotRead(t *testing.T) {
 	must(t, deliver(f.begin(debezium, 8), "k=1"))
 }
 
+func inEpoch(epoch uint64) func(*destination.Part) {
+	return func(part *destination.Part) {
+		former := part.Scope
+		part.Scope = func() destination.Scope {
+			scope := former()
+			scope.Epoch = epoch
+			return scope
+		}
+	}
+}
+
 func TestEveryPartitionsEndOutlastsAProcess(t *testing.T) {
-	former, next := &writer{kafka: new(kafka), part: sinktest.Part(1)}, ends{}
-	for key := range uint64(storedEnds + 1) {
-		former.ends.raise(key, 1)
+	f, short := newFake(t, kfake.NumBrokers(1)), new(atomic.Pointer[string])
+	f.intercept(kmsg.ListOffsets, func(request kmsg.Request) kmsg.Response {
+		if short.Load() == nil {
+			return nil
+		}
+		return listEndsWith(request, *short.Load())
+	})
+	var tables []*fairfeedv1.Table
+	for id := range int64(3 * leastAckedEnds) {
+		tables = append(tables, newDefinition(id+1, fmt.Sprint("t", id+1)))
 	}
-	var forgotten error
-	if next.load(former.Ends()); len(next.byKey) < storedEnds {
-		t.Errorf("only %d ends were stored", len(next.byKey))
-	} else if len(next.byKey) == storedEnds {
-		forgotten = errors.New("the partition that was written first could lose its records unnoticed")
+	w := f.openTables("{table}?watermarks=true", inEpoch(8))
+	w.ackedEnds = 0
+	must(t, w.list(tables...))
+	for round := range 2 * pagesSlack { // The first table is written only once.
+		for _, table := range tables[min(round, 1):] {
+			must(t, w.Write(slices.Values([]change.Change{edit(table.Id, round, "", fmt.Sprint(round, "=a"))})))
+		}
+		must(t, w.Flush(destination.Checkpoint{Watermark: uint64(10 + round)}))
 	}
-	testtool.KnownIssue(t, "older-partitions-go-back-unnoticed", forgotten)
+	pages := slices.Clone(w.pages)
+	must(t, w.Flush(destination.Checkpoint{Watermark: 100}))
+	if len(w.ends.recent) > leastAckedEnds || len(pages) > pagesSlack+1 || !slices.Equal(pages, w.pages) {
+		t.Errorf("an acknowledgement has %d ends, and the pages are %q after rows, and %q after a watermark", len(w.ends.recent), pages, w.pages)
+	}
+	must(t, f.openTables("{table}?", inEpoch(9), succeeding(w.writer)).list(tables...))
+	for _, table := range tables {
+		short.Store(new(f.prefix + table.Name))
+		sinktest.Stops(t, f.openTables("{table}?", inEpoch(9), succeeding(w.writer)).list(tables...), "topic "+*short.Load()+" has lost records")
+	}
+	sought := f.openTables("{table}?", inEpoch(9), succeeding(w.writer), func(part *destination.Part) { part.AckedEnds = nil })
+	must(t, sought.list(tables...))
+}
+
+// listEndsWith answers for a topic that is empty, and others that are longer than any test makes them.
+func listEndsWith(request kmsg.Request, empty string) kmsg.Response {
+	response := request.ResponseKind().(*kmsg.ListOffsetsResponse)
+	for _, topic := range request.(*kmsg.ListOffsetsRequest).Topics {
+		answer := kmsg.ListOffsetsResponseTopicPartition{Offset: 1 << 20}
+		if topic.Topic == empty || topic.Partitions[0].Timestamp != -1 {
+			answer.Offset = 0
+		}
+		response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: []kmsg.ListOffsetsResponseTopicPartition{answer}})
+	}
+	return response
 }
 
 // keylessTable is one that several parts may share.
@@ -227,7 +278,7 @@ func TestAPartThatDoesNotLeadStopsBeforeItWritesOverALoss(t *testing.T) {
 	leader := f.openTables("{table}?")
 	must(t, leader.list(table), leader.deliver(edit(5, 1, "", "1=a")))
 	must(t, f.openTables("{table}?", secondOfTwo, succeeding(leader.writer)).followList(table))
-	leader.ends.raise(leader.topics[f.prefix+"t"].endKey(0), 4)
+	leader.ends.put(leader.topics[f.prefix+"t"].endKey(0), end{offset: 4})
 	sinktest.Stops(t, f.openTables("{table}?", secondOfTwo, succeeding(leader.writer)).followList(table), "has lost records")
 }
 
@@ -237,7 +288,7 @@ func (f fixture) loseBesideAnotherPart(table *fairfeedv1.Table) (leader, loser *
 	must(f, leader.list(table), leader.deliver(edit(5, 1, "", "1=a")))
 	loser = f.openTables("{table}?", secondOfTwo, succeeding(leader.writer))
 	must(f, loser.followList(table))
-	loser.ends.raise(loser.topics[f.prefix+"t"].endKey(0), 4)
+	loser.ends.put(loser.topics[f.prefix+"t"].endKey(0), end{offset: 4})
 	loser.recheckInterval = 0
 	return leader, loser
 }
@@ -251,10 +302,67 @@ func TestALossThatOnePartHasFoundOutlastsAnothersWrites(t *testing.T) {
 }
 
 func TestARunningPartDoesNotHideAnothersLoss(t *testing.T) {
-	leader, loser := newFixture(t).loseBesideAnotherPart(keylessTable())
-	var hidden error
-	if errors.Join(leader.deliver(edit(5, 2, "", "2=b"), edit(5, 3, "", "3=c"), edit(5, 4, "", "4=d")), loser.Flush(nowhere)) == nil {
-		hidden = errors.New("both parts go on over the gap")
+	t.Parallel()
+	cluster := kafkaserver.StartFor(t, kafkaserver.Config{})
+	f, table := fixtureAt(t, cluster.Addrs[0]), keylessTable()
+	// Each pair has a topic of its own, in which the second part's row is lost, unless it is the last.
+	names := []string{"looks", "writes", "restarts", "whole"}
+	leaders, seconds := map[string]*tableWriter{}, map[string]*tableWriter{}
+	backup := t.TempDir()
+	for id, name := range names {
+		own := func(part *destination.Part) { part.ID += uint64(id) }
+		leaders[name] = f.openTables(name+"?", own)
+		must(t, leaders[name].list(table), leaders[name].deliver(edit(5, 1, "", "1=a")))
+		seconds[name] = f.openTables(name+"?", own, secondOfTwo, succeeding(leaders[name].writer))
+		must(t, seconds[name].followList(table), f.awaitMarkers(name))
+		must(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(cluster.PartitionDir(0, f.prefix+name, 0))))
+		must(t, seconds[name].deliver(edit(5, 2, "", "2=b")), f.awaitMarkers(name))
+		leaders[name].recheckInterval, seconds[name].recheckInterval = time.Hour, time.Hour
 	}
-	testtool.KnownIssue(t, "running-part-hides-lost-records", hidden)
+	cluster.Kill(0)
+	for _, name := range names[:3] {
+		dir := cluster.PartitionDir(0, f.prefix+name, 0)
+		must(t, os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(filepath.Join(backup, name))))
+	}
+	must(t, cluster.Restart(t.Context(), 0))
+	for _, name := range names {
+		must(t, f.awaitPartitions(kadm.NewClient(f.client()), name, 1), leaders[name].deliver(edit(5, 3, "", "3=c"), edit(5, 4, "", "4=d")))
+	}
+
+	seconds["looks"].recheckInterval, seconds["whole"].recheckInterval = 0, 0
+	sinktest.Stops(t, seconds["looks"].Flush(nowhere), "has lost records")
+	sinktest.Stops(t, seconds["writes"].deliver(edit(5, 5, "", "5=e")), "has lost records")
+	heir := f.openTables("restarts?", func(part *destination.Part) {
+		*part = seconds["restarts"].part
+		part.Identity, part.AckedEnds = leaders["restarts"].identity, append(seconds["restarts"].Ends(), leaders["restarts"].Ends()...)
+	})
+	sinktest.Stops(t, heir.followList(table), "has lost records")
+	must(t, seconds["whole"].Flush(nowhere), seconds["whole"].deliver(edit(5, 5, "", "5=e")))
+}
+
+func TestTheLatestBatchIsVerifiedUnderTheSameLeader(t *testing.T) {
+	f := newFixture(t)
+	w := f.begin("", 8)
+	must(t, deliver(w, "k=1"))
+	w.recheckInterval = 0
+	must(t, w.Flush(nowhere))
+	w.ends.byKey[w.endKey(0)][0].batch++ // as after a restore of the controllers too
+	sinktest.Stops(t, w.Flush(nowhere), "has lost records")
+}
+
+func TestABatchThatHasExpiredIsNotLost(t *testing.T) {
+	f := newFixture(t)
+	w := f.begin("", 8)
+	must(t, deliver(w, "k=1"))
+	f.expireBelow("orders", w.ends.highest(w.endKey(0)).offset)
+	w.recheckInterval = 0
+	must(t, w.Flush(nowhere), deliver(w, "k=2"))
+}
+
+func TestATopicOfKeysIsRefusedIfItsEndsCouldNotBeStored(t *testing.T) {
+	f, part := newFake(t, kfake.NumBrokers(1)), sinktest.Part(1)
+	part.Count = 100
+	must(t, f.createTopic("orders", mostAckedEnds/part.Count+1, nil))
+	_, err := f.sink("").Open(t.Context(), noEnv, part)
+	sinktest.Stops(t, err, "fewer parts")
 }

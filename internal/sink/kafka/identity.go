@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -63,13 +65,12 @@ func (w *writer) confirmTopic() (err error) {
 		}
 		w.identity.Mark = found
 	}
-	w.transaction.topics[w.topic] = true
-	var found []*description
+	found := map[string]*description{w.topic: {name: w.topic}}
 	for name := range w.transaction.topics {
-		found = append(found, &description{name: name})
+		found[name] = &description{name: name}
 	}
 	// A broker that has just taken a record is up, and knows of the topic that took it.
-	if err := describe(w.ctx, w.producer.lastBroker, found...); err != nil {
+	if err := describe(w.ctx, w.producer.lastBroker, slices.Collect(maps.Values(found))...); err != nil {
 		return err
 	}
 	for _, topic := range found {
@@ -79,7 +80,7 @@ func (w *writer) confirmTopic() (err error) {
 		// New partitions get notices and watermarks. A broker that lags may not know of them.
 		w.topics[topic.name].allPartitions = max(w.topics[topic.name].allPartitions, topic.allPartitions)
 	}
-	return w.noteEnds()
+	return w.noteEnds(found)
 }
 
 func (w *writer) readMark() (string, error) {

@@ -76,6 +76,7 @@ type kafka struct {
 	checkpointInterval time.Duration
 	progress           progress
 	ends               ends
+	ackedEnds          int
 	recheckInterval    time.Duration
 	// ours has, by name, the ids of the topics that are known to have committed records in this encoding.
 	ours sync.Map
@@ -112,6 +113,8 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		tallyBytes:         tallyBytes,
 		checkpointInterval: checkpointInterval,
 		recheckInterval:    recheckInterval,
+		ends:               newEnds(),
+		ackedEnds:          ackedEnds,
 	}
 	k.encoding, k.takesKeys, k.protocol = encoding.ParseBoth(params, isAvro && extension || !isAvro && k.watermarks)
 	k.registry, k.dispatchers = encoding.ParseRegistry(params, k.protocol), parseDispatchers(params, k.path, isAvro)
@@ -237,10 +240,16 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
+	if count := part.Count * w.allPartitions; !part.Tables && count > mostAckedEnds {
+		w.Close()
+		return nil, destination.Permanentf("%d parts times the %d partitions of topic %s is over %d, so the sink could not store how far it has written them; "+
+			"change the subscription to fewer parts", part.Count, w.allPartitions, w.topic, mostAckedEnds)
+	}
 	w.loadProgress(part.Scope().Epoch)
+	w.ends.since = cmp.Or(w.ends.since, part.Scope().Epoch)
 	// Kafka lets the last producer to start win, even a former owner that has just woken up.
 	if err = part.Confirm(ctx); err == nil && w.identity.Place == part.Identity.Place && w.identity.Mark == cmp.Or(part.Identity.Mark, w.identity.Mark) {
-		w.ends.load(part.AckedEnds)
+		w.loadEnds()
 		err = w.withTimeout(func() error {
 			_, err := w.listEnds(w.ctx, &w.description)
 			return err

@@ -66,6 +66,7 @@ type producer struct {
 type offsets struct {
 	first, end  int64
 	hasGoneBack bool
+	last        batchID
 }
 
 // outcome is a round's. It has the failure of any earlier one.

@@ -37,6 +37,7 @@ const (
 // client's consumer unpacks a whole answer at once, and says nothing while it passes aborted records.
 type reader struct {
 	*fetcher
+	ctx          context.Context
 	w            *writer
 	topic        *description
 	decompressor kgo.Decompressor
@@ -103,12 +104,17 @@ func (w *writer) openReader(topic *description) (*reader, error) {
 	return r, nil
 }
 
+func (w *writer) newReader(ctx context.Context, topic *description) *reader {
+	r := &reader{fetcher: w.fetcher, ctx: ctx, w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), isolation: readCommitted, glances: true}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.deadline, r.readers = w.deadline, r.readers+1
+	return r
+}
+
 // openGlancer is for a few of a topic's first records. It writes nothing, so its ends may be too low.
 func (w *writer) openGlancer(topic *description) (*reader, error) {
-	r := &reader{fetcher: w.fetcher, w: w, topic: topic, decompressor: kgo.DefaultDecompressor(), isolation: readCommitted, glances: true}
-	r.mu.Lock()
-	r.deadline, r.readers = w.deadline, r.readers+1
-	r.mu.Unlock()
+	r := w.newReader(w.ctx, topic)
 	first, firstErr := kadm.NewClient(r.client).ListStartOffsets(w.ctx, topic.name)
 	last, lastErr := w.listEnds(w.ctx, topic)
 	if err := cmp.Or(firstErr, lastErr, first.Error()); err != nil {
@@ -174,7 +180,7 @@ func (r *reader) readUntil(partition int32, next *int64, offset int64, visit fun
 		// The last records may be in another part's transaction, which stays open for a flush interval.
 		case time.Since(advanced) > r.w.timeout+r.w.flushInterval:
 			return cmp.Or(err, fmt.Errorf("a clear is waiting for an open transaction at offset %d of partition %d", *next, partition))
-		case err != nil && !wait.Sleep(r.w.ctx, metadataAge):
+		case err != nil && !wait.Sleep(r.ctx, metadataAge):
 			return err
 		}
 	}
@@ -227,10 +233,9 @@ func (r *reader) readSome(partition int32, next *int64, visit func(*kgo.Record))
 }
 
 func (r *reader) prepareFetch(partition int32, offset int64) (*kmsg.FetchRequest, *kgo.Broker, error) {
-	w := r.w
 	if r.leaders == nil {
 		found := description{name: r.topic.name}
-		if err := describe(w.ctx, r.client, &found); err != nil {
+		if err := describe(r.ctx, r.client, &found); err != nil {
 			return nil, nil, err
 		}
 		r.leaders = found.leaders
@@ -253,7 +258,7 @@ func (r *reader) prepareFetch(partition int32, offset int64) (*kmsg.FetchRequest
 // fetch asks again for as long as the broker throttles its client, since such an answer has no partition.
 func (r *reader) fetch(leader *kgo.Broker, request *kmsg.FetchRequest) (answer kmsg.FetchResponseTopicPartition, _ error) {
 	for began := time.Now(); ; {
-		response, err := request.RequestWith(r.w.ctx, leader)
+		response, err := request.RequestWith(r.ctx, leader)
 		if err != nil {
 			return answer, err
 		}
@@ -272,8 +277,8 @@ func (r *reader) fetch(leader *kgo.Broker, request *kmsg.FetchRequest) (answer k
 			r.w.part.Report(err)
 			began = time.Now()
 		}
-		if r.postponeDeadline(throttle); !wait.Sleep(r.w.ctx, throttle) {
-			return answer, context.Cause(r.w.ctx)
+		if r.postponeDeadline(throttle); !wait.Sleep(r.ctx, throttle) {
+			return answer, context.Cause(r.ctx)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -19,12 +20,12 @@ const (
 	registerOp     = "register"
 
 	// The keys are topic/NAME, table/STORE/ID and spread/STORE/NAMES. Format 1 has topic/NAME and table/ID.
-	// Those of rowsKind are an earlier release's lists of the rows that tableEntry.Skipped stands for, and are not read.
+	// Those of rowsKind are pages of ends, or an earlier release's lists of the rows that tableEntry.Skipped stands for, which are not read.
 	topicKind, tableKind, spreadKind, rowsKind = "topic", "table", "spread", "rows"
 )
 
 // register says which topics may hold rows of which ids, so that a purge reads no others. It lies in a compacted
-// topic beside them, and so outlives subscriptions and catalogs as their rows do. Only the leading part writes it:
+// topic beside them, and so outlives subscriptions and catalogs as their rows do. Only the leading part writes entries:
 // an entry before the first of its rows, and its removal after the last of their deletes.
 // Every store whose sink has the same pattern of topics writes there too, and has the same ids for other tables.
 type register struct {
@@ -39,6 +40,8 @@ type register struct {
 	spreads map[addressed.Name]spread
 	// others has, by key, the entries of tables that are not known to be this store's.
 	others map[string]tableEntry
+	// pages has this store's pages of ends by key, as they are stored.
+	pages map[string][]byte
 
 	// vacated has the timestamp at which each topic last lost a table, until a watermark has passed that.
 	vacated map[string]uint64
@@ -88,7 +91,7 @@ func (e *tableEntry) lowerFrom(ends []int64) (lowered bool) {
 func newRegister(store string) register {
 	return register{
 		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[addressed.Name]spread{},
-		flawed: map[int64]bool{}, others: map[string]tableEntry{}, vacated: map[string]uint64{},
+		flawed: map[int64]bool{}, others: map[string]tableEntry{}, pages: map[string][]byte{}, vacated: map[string]uint64{},
 	}
 }
 
@@ -118,6 +121,10 @@ func (w *tableWriter) readRegister() (failure error) {
 }
 
 func (r *register) apply(key string, value []byte) (understood bool) {
+	if strings.HasPrefix(key, r.pagesPrefix()) { // Most have been replaced, so none is parsed yet.
+		r.pages[key] = bytes.Clone(value)
+		return true
+	}
 	var head struct{ Format int }
 	if value != nil && (json.Unmarshal(value, &head) != nil || head.Format < 1 || head.Format > registerFormat) {
 		return false

@@ -182,7 +182,7 @@ func (p *producer) confirm(requests map[int32][]*produceRequest) (worst error) {
 				case failed[b.to]:
 				case err == nil:
 					b.encoded, b.to.unconfirmed, p.lastBroker = nil, b.sequence+b.count, p.client.Broker(int(leader))
-					p.noteTaken(name, answer.BaseOffset, b.count)
+					p.noteTaken(b, answer.BaseOffset)
 				default:
 					if failed[b.to], p.leaders[name.topic] = true, nil; !isFinal(worst) {
 						worst = err
@@ -194,13 +194,13 @@ func (p *producer) confirm(requests map[int32][]*produceRequest) (worst error) {
 	return worst
 }
 
-func (p *producer) noteTaken(name partitionName, base int64, count int32) {
-	took, earlier := p.taken[name]
+func (p *producer) noteTaken(b *batch, base int64) {
+	took, earlier := p.taken[b.to.partitionName]
 	if !earlier {
 		took.first = base
 	}
-	took.end, took.hasGoneBack = base+int64(count), took.hasGoneBack || base < took.end
-	p.taken[name] = took
+	took.end, took.hasGoneBack, took.last = base+int64(b.count), took.hasGoneBack || base < took.end, newBatchID(p.id, p.epoch, b.sequence)
+	p.taken[b.to.partitionName] = took
 }
 
 func (r *produceRequest) answers() map[partitionName]kmsg.ProduceResponseTopicPartition {

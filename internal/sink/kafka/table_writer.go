@@ -26,7 +26,9 @@ const postponedBytes = 1 << 20
 type tableWriter struct {
 	*writer
 	register register
-	tables   addressed.Tables[*table, tableEntry]
+	// pages has the keys of this part's pages of ends.
+	pages  []string
+	tables addressed.Tables[*table, tableEntry]
 	// lost has the ids whose topics have gone with their rows.
 	lost []int64
 	// unscanned has the keys whose rows do not come, if the tables are those with which a stream began.
@@ -256,10 +258,13 @@ func (w *tableWriter) Flush(checkpoint destination.Checkpoint) error {
 		w.watermark = checkpoint.Watermark
 		return w.addWatermarks()
 	})
+	if err == nil {
+		err = w.writer.Flush(checkpoint)
+	}
 	if err != nil {
 		return err
 	}
-	return w.writer.Flush(checkpoint)
+	return w.withTimeout(w.pageOut)
 }
 
 // addWatermarks includes the topics whose tables are gone, since a reader may hold their last rows back until one comes.

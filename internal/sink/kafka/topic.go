@@ -37,6 +37,8 @@ type description struct {
 	// allPartitions is 0 if there is no such topic.
 	allPartitions int
 	leaders       map[int32]int32
+	// leaderEpochs rise with each election.
+	leaderEpochs map[int32]int32
 	// topicLimit is its max.message.bytes, or 0 if the user may not read that.
 	topicLimit int
 	// policy and deleteRetention are its cleanup.policy and delete.retention.ms, or likewise empty.
@@ -167,8 +169,9 @@ func describe(ctx context.Context, broker kmsg.Requestor, topics ...*description
 			}
 		}
 		d.topicID, d.cluster, d.allPartitions, d.leaders = topic.TopicID, *cmp.Or(response.ClusterID, new("")), len(topic.Partitions), map[int32]int32{}
+		d.leaderEpochs = map[int32]int32{}
 		for _, partition := range topic.Partitions {
-			d.leaders[partition.Partition] = partition.Leader
+			d.leaders[partition.Partition], d.leaderEpochs[partition.Partition] = partition.Leader, partition.LeaderEpoch
 		}
 	}
 	return err

@@ -81,7 +81,7 @@ type transaction struct {
 	bytes, maxBytes int
 	// unsentBytes were produced since the brokers last had them all.
 	unsentBytes int
-	// topics has those that its records name, of which lastTopic is the latest.
+	// topics has those that its records name, of which lastTopic is the latest. Each is false if a watermark came first, and nothing else.
 	topics    map[string]bool
 	lastTopic string
 }
@@ -264,7 +264,7 @@ func (w *writer) produce(record *kgo.Record) error {
 	}
 	open, size := w.transaction, batchedBytes(record)
 	if record.Topic = cmp.Or(record.Topic, w.topic); record.Topic != open.lastTopic {
-		open.topics[record.Topic], open.lastTopic = true, record.Topic
+		open.topics[record.Topic], open.lastTopic = open.topics[record.Topic] || readHeaders(record).op != watermarkOp, record.Topic
 	}
 	if record.Partition == byKey {
 		record.Partition = int32(w.java.Partition(record, w.identity.Partitions))
