@@ -668,3 +668,11 @@ A second reader took `6881ad0a..51533e5f`.
 | The names of OpenSearch's backups | e6ac84dc | As strict |
 | Two cases of `TestACommandAnswersForAllThatACopyWouldLose` | dac12df8 | A little kinder, since neither played a plain rename any more. Those inputs are back |
 | `window_test.go`, `TestOpenSearch`, `TestAReaderWhoRunsTheMessages...` | 229be73f, 45d79297, 89365072 | Stricter |
+
+## Three that no review had named
+
+| Change | Now |
+|---|---|
+| `9af86226` waited for leases to lapse before a newcomer joined | It hid [a bug](bugs/early-replacement-gets-no-seat.md). The wait is gone |
+| `3c2c7e87` no longer asked that a snapshot with a slow reader counts as scanning | The old test asked after the reader had finished, which can be long after the last page. It now asks just after the store has sent that page, for both readers |
+| `2feac3e4` raised a large row from a third of the memory limit to two fifths | It stands. A third peaks on either side of the limit, so a test of it would fail by chance whichever way it was written. The README still names a third |

@@ -161,6 +161,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The cluster
 
+- [A replacement that joined before the dead puller's lease had lapsed did not get its slices](early-replacement-gets-no-seat.md)
 - [A puller that had limped never got work again](recovered-puller-never-gets-work.md)
 - [One consumer's thin link took healthy pullers' keys](thin-consumer-link-empties-pullers.md)
 - [A slow consumer held up the relief of a slow puller](slow-consumer-holds-up-relief.md)

@@ -26,6 +26,7 @@ type coordinator struct {
 	revision      int64 // of the layout last seen
 	revisionSeen  time.Time
 	absentSince   map[string]time.Time // of the pullers in the state that are not serving
+	allSeated     time.Time            // when every serving puller last had a seat
 	strainChecked time.Time
 	loadChecked   time.Time
 	drift         layout.Drift
@@ -129,6 +130,9 @@ func (c *coordinator) observe(snap *snapshot) {
 		absent[addr] = since
 	}
 	c.absentSince = absent
+	if len(layout.Except(snap.view.Serving(), snap.state.seats)) == 0 {
+		c.allSeated = time.Now()
+	}
 }
 
 // callRoll decides who is there. A lapsed lease alone does not make a puller

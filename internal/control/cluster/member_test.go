@@ -168,7 +168,6 @@ func TestNobodyWaitsForADeadPullerBesideOneThatCouldReplaceIt(t *testing.T) {
 	all := f.startSettled(3)
 	all[1].kill()
 	all[2].kill()
-	f.await("their leases have lapsed", func() bool { return len(all[0].View().Members) == 1 })
 	newcomer := f.start()
 	f.await("it has one's slices, though the other may be restarting", func() bool { return newcomer.owns(shardCount) > shardCount/4 })
 }

@@ -32,6 +32,7 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 	forgotten := func(addr string) bool { return time.Since(c.absentSince[addr]) >= c.cfg.timing.forget }
 	several := len(p.roster.Serving) > 1
 	switch {
+	case len(newcomers) > 0 && c.seatMayFallFree(p):
 	case len(newcomers) > 0 || slices.ContainsFunc(absent, forgotten):
 		c.reseat(ctx, p)
 	case several && due(&c.strainChecked, c.cfg.timing.loadCheck/strainChecks) && c.relieve(ctx, p):
@@ -41,6 +42,12 @@ func (c *coordinator) replan(ctx context.Context, p *pass) {
 			c.followLoad(ctx, p)
 		}
 	}
+}
+
+// seatMayFallFree reports whether a newcomer may be the replacement of a puller that is dead and still has its lease.
+func (c *coordinator) seatMayFallFree(p *pass) bool {
+	silent := func(addr string) bool { _, answers := p.survey()[addr]; return !answers }
+	return time.Since(c.allSeated) < 2*c.cfg.timing.lease && slices.ContainsFunc(p.next.seats, silent)
 }
 
 // due reports whether period has passed since last, and if so begins the next.

@@ -73,9 +73,18 @@ func TestOnlyASnapshotThatWaitsForSlotsAsksForOtherZones(t *testing.T) {
 			if pause > 0 { // Its memory reaches to one page, so no slot is ever taken.
 				f.Gate, f.pause = newGate(2*minPageBytes), pause
 			}
+			// A reader that pauses takes the last page long after the store has sent it.
+			scanning := make(chan bool)
+			go func() {
+				for s.near.Load()+s.far.Load() < 300 {
+					time.Sleep(time.Second)
+				}
+				time.Sleep(time.Second)
+				scanning <- f.Scanning()
+			}()
 			f.read(snapshot(keys.Everything))
-			if s.foundFull != (pause == 0) || pause == 0 && !f.Scanning() {
-				t.Errorf("with pauses of %s, the slots were full: %t, and it is scanning: %t", pause, s.foundFull, f.Scanning())
+			if scanning := <-scanning; s.foundFull != (pause == 0) || !scanning {
+				t.Errorf("with pauses of %s, the slots were full: %t, and it was scanning after its last page: %t", pause, s.foundFull, scanning)
 			}
 			if time.Sleep(scanningFor); f.Scanning() {
 				t.Error("it still counts as scanning")
