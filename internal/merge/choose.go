@@ -120,9 +120,6 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 		// Reads of the store cannot be raced, so they go by the other streams.
 		case here.Slow && !other.Slow && (at.scanning && cheap || here.repairs() && other.Abreast && other.handicap == 0):
 			return i, false
-		// A slow former owner brings a backlog ever later, so a read of the store is the lesser cost.
-		case i < current && at.losing && here.Slow && other.Abreast && !other.Slow && !other.Late && other.handicap == 0:
-			return i, false
 		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.hearsAsMuch(here):
 			return i, true
 		}

@@ -236,20 +236,3 @@ func TestAPullerThatOwnsNothingStandsIn(t *testing.T) {
 		c.wantLegsSoon(t, map[string]int{"c": 2})
 	})
 }
-
-func TestALegThatLosesGroundAtASlowFormerOwnerReadsTheStoreAtTheNewOne(t *testing.T) {
-	owner := answer{ProbeResponse: &pullerv1.ProbeResponse{Abreast: true}}
-	for name, c := range map[string]struct {
-		slow, losing bool
-		want         int
-	}{
-		"it is slow, and the leg loses ground": {true, true, 0},
-		"only the consumer is slow":            {true, false, 1},
-		"all pullers are late":                 {false, true, 1},
-	} {
-		former := answer{ProbeResponse: &pullerv1.ProbeResponse{Abreast: true, Covers: true, Slow: c.slow}}
-		if got, _ := pick([]answer{owner, former}, 1, place{away: true, losing: c.losing}); got != c.want {
-			t.Errorf("%s: it chose puller %d", name, got)
-		}
-	}
-}

@@ -14,8 +14,8 @@ import (
 // memory or the stream's turn to send pages, here or at its puller. So it gives the leg up, and waits with nothing
 // but a claim on its puller's log. That wait can be as long as a snapshot.
 //
-// A piece has nothing to wait for once its slice's pullers lack that log. Its changes must then come from a puller that is
-// leaving, or from the store, which takes long. So it reads them at once, beside the snapshot, as far as the stream has room.
+// A piece has nothing to wait for once its slice's pullers lack that log. Its changes must then come from
+// the store, which takes long. So it reads them at once, beside the snapshot, as far as the stream has room.
 
 // heldPatience outlasts the usual wait for the store's next resolved timestamp, which is not worth a new leg.
 const heldPatience = maxUsualGap + 2*memoryPoll
@@ -71,9 +71,6 @@ func (p *piece) claimLog(ctx context.Context) {
 	}
 	if claimed {
 		return
-	}
-	if !slices.Contains(listed, p.puller) {
-		p.askToKeep(ctx, p.puller, true)
 	}
 	if p.readsOnTo == 0 {
 		p.readsOnTo = resolved

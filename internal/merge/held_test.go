@@ -162,7 +162,7 @@ func TestAHeldPieceClaimsTheOneLogThatItWillReadOrElseReadsOn(t *testing.T) {
 		"only the heir still has it":           {pullers: []string{"a", "d"}, have: "d", claims: "d"},
 		"only the former owner has it":         {pullers: []string{"b"}, have: "a"},
 		"none has it":                          {pullers: []string{"a", "d"}},
-		"the stream has no room for that read": {pullers: []string{"b"}, have: "a", claims: "a", full: true},
+		"the stream has no room for that read": {pullers: []string{"b"}, have: "a", full: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -190,7 +190,7 @@ func TestAHeldPieceClaimsTheOneLogThatItWillReadOrElseReadsOn(t *testing.T) {
 				if c.claims != "" && (len(legs.claims) != 1 || legs.claims[c.claims] < 9 || readOn > 0) {
 					t.Errorf("in its last half minute it should have waited for the log of %s; it claimed %v, and read on after %v", c.claims, legs.claims, readOn)
 				}
-				if c.claims == "" && (readOn < 10*time.Second || readOn > 10*time.Second+3*claimInterval) {
+				if c.full && readOn > 0 || !c.full && c.claims == "" && (readOn < 10*time.Second || readOn > 10*time.Second+3*claimInterval) {
 					t.Errorf("it read on after %v", readOn)
 				}
 			})

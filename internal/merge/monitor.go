@@ -53,8 +53,6 @@ type place struct {
 	stalled, suspected bool
 	// behind is how much ground its leg had lost at its last advance.
 	behind time.Duration
-	// losing says that this is much, and that it has not begun to gain.
-	losing bool
 	// unserved says that its leg has brought no message, and has ended or is overdue with one.
 	unserved bool
 	// silent is how long nothing has arrived for its leg, which is lost after lostAfter.
@@ -128,8 +126,8 @@ type legHealth struct {
 	opened, lastHeard, lastProgress, probed time.Time
 	// gaps is the last two times from one progress to the next.
 	gaps [2]time.Duration
-	// behind is how much ground the leg had lost at its last progress, beside the freshest that it has been, and worst the most.
-	behind, worst time.Duration
+	// behind is how much ground the leg had lost at its last progress, beside the freshest that it has been.
+	behind time.Duration
 	// excused sums the time in which the consumer set the pace, and excusedBefore is that sum at the last progress.
 	excused, excusedBefore time.Duration
 	// credit is how long deliveries may take before that is so, and receivedAt when the last began.
@@ -198,7 +196,6 @@ func (h *legHealth) delivered(progressed bool, at place) (keepsUp bool) {
 		gap := now.Sub(h.lastProgress)
 		if advance > 0 && at.established { // Pages from the store move no watermark until the last.
 			h.behind = max(h.behind+gap-(h.excused-h.excusedBefore)-advance-advance/forgiveness, 0)
-			h.worst = max(h.worst, h.behind)
 		}
 		h.gaps, h.lastProgress, h.excusedBefore = [2]time.Duration{h.gaps[1], gap}, now, h.excused
 	}
@@ -224,7 +221,7 @@ func (h *legHealth) read() place {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	at := h.place
-	at.behind, at.losing = h.behind, h.behind > max(trailsAfter, h.worst-maxUsualGap)
+	at.behind = h.behind
 	at.lastProgress, at.stalled, at.clock = h.lastProgress, h.stalledLocked() >= h.patienceLocked(), h.receivedAt.Add(-h.excused)
 	if !h.delivering {
 		at.clock = time.Now().Add(-h.excused)

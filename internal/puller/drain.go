@@ -2,15 +2,19 @@ package puller
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
+	"github.com/fairfeed/fairfeed/internal/base/version"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
 )
 
 // A puller that has handed its slices over stops once no leg has left it for legPatience.
 const legPatience, legPoll = 15 * time.Second, 100 * time.Millisecond
 
-// Drain hands the puller's slices over, and gives their streams time to follow. Run must be running.
+// Drain hands the puller's slices over with their logs, and gives their streams time to follow. Run must be running.
 func (p *Puller) Drain(ctx context.Context) error {
 	p.draining.Store(true)
 	p.sinks.Leave()
@@ -18,12 +22,32 @@ func (p *Puller) Drain(ctx context.Context) error {
 	if err := p.member.Drain(ctx); err != nil || len(p.member.View().Owned(p.config.Advertise)) > 0 {
 		return err
 	}
+	p.awaitHeirs(ctx)
 	awaitNone(ctx, p.legs.Readers)
 	return nil
 }
 
-// awaitNone waits for the legs to leave. One that is behind does so once its heir's log covers
-// it, and would read every shard's history from the store if it were put out sooner.
+// awaitHeirs waits until the owners have copied what they need of the log, or until none has read any for legPatience.
+func (p *Puller) awaitHeirs(ctx context.Context) {
+	began, left := time.Now(), p.member.View().Layout.Version
+	done := func(member cluster.Info) bool {
+		if member.Address == p.config.Advertise || member.Draining || member.Protocol < version.Protocol || p.health.Of(member.Address).Gone {
+			return true
+		}
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		response, _ := peerv1.NewPeerClient(p.peers.Conn(member.Address)).Inspect(ctx, new(peerv1.InspectRequest))
+		return response.GetInheritedVersion() >= left
+	}
+	awaited := slices.Clone(p.member.View().Members)
+	for min(time.Since(began), time.Since(p.legs.LastLent())) < legPatience {
+		if awaited = slices.DeleteFunc(awaited, done); len(awaited) == 0 || !wait.Sleep(ctx, legPoll) {
+			return
+		}
+	}
+}
+
+// awaitNone waits for the legs to leave, so that no stream stalls, and none loses a read of the store.
 func awaitNone(ctx context.Context, legs func() int) {
 	for fewest, fell := legs(), time.Now(); fewest > 0 && time.Since(fell) < legPatience && wait.Sleep(ctx, legPoll); {
 		if open := legs(); open < fewest {

@@ -53,12 +53,11 @@ func (i inspector) Heartbeat(context.Context, *peerv1.HeartbeatRequest) (*peerv1
 }
 
 // declines returns why the legs in span should stay with their slice's owner, or nil.
-func (p *Puller) declines(span keys.Range, progressTS uint64, insists bool) error {
+func (p *Puller) declines(span keys.Range, insists bool) error {
 	if p.firstCopies(p.member.View()).Contains(span.Start) {
 		return nil
 	}
 	own, subscribed := p.health.Of(p.config.Advertise), p.subscribed.Load()
-	insists = insists || p.handovers.owes(span.Start, progressTS, p.feed.Now())
 	noRoom := (p.headroom.LinkOverCapacity() || p.feed.Late() && !insists) && subscribed != nil && len(p.feed.Unfollowed(subscribed.Clip(span))) > 0
 	if !noRoom && (insists || !own.Late()) {
 		return nil

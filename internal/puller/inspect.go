@@ -14,7 +14,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 	"github.com/fairfeed/fairfeed/internal/front/admin"
 	"github.com/fairfeed/fairfeed/internal/model/capacity"
-	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -70,6 +69,7 @@ func (i inspector) Inspect(ctx context.Context, request *peerv1.InspectRequest) 
 	standby := cmp.Or(p.standby.Load(), &standbyState{undecided: true}) // before the counts, which are then no older
 	response := &peerv1.InspectResponse{
 		Puller: p.status(standby), Queues: queues, RegistrationSeconds: p.slots.RegistrationTime().Seconds(), LayoutVersion: standby.layoutVersion,
+		InheritedVersion: p.inherited.Load(),
 	}
 	response.StandbyPending = standby.undecided || !cluster.Live(response.Puller.StandbyShards)
 	followed := p.feed.Nodes(p.config.Advertise)
@@ -130,18 +130,12 @@ func (p *Puller) resolvedSlices(listed []*fairfeedv1.Slice) (resolved []*peerv1.
 	if subscribed == nil {
 		return nil
 	}
-	awaited, late := p.member.View().Awaited(p.config.Advertise), p.legs.Late()
 	for _, slice := range listed {
 		reach := &peerv1.Resolved{Slice: slice.Range, Ts: p.feed.Now()}
 		if within := subscribed.Clip(keys.FromProto(slice.Range)); len(within) > 0 {
 			reach.Ts, reach.Shards = p.feed.Resolved(within), p.feed.Count(keys.Set{within.Span()})
 			if reach.CaughtUpTs = reach.Ts; reach.Ts != 0 && tso.Sub(p.feed.Now(), reach.Ts) > feed.ResolvedSpread {
 				reach.CaughtUpTs = p.feed.CaughtUp(within)
-			}
-			reach.OwedSinceTs = late.OwedSince(within.Span(), reach.Ts)
-			if awaited.Overlaps(within.Span()) {
-				_, since := p.feed.Missing(within, change.NoPrevious, keys.Progress{})
-				reach.LoggedSinceTs = max(since, p.log.FloorOf(within))
 			}
 		}
 		if !knowsTables && !schema.TableKeys.Intersect(keys.FromProto(slice.Range)).Empty() {

@@ -24,6 +24,9 @@ import (
 // A merged stream may be sent away once it is shedAfter later than at its best. A round of the store is a second of that.
 const shedAfter, shedCheck = time.Second + health.Margin, 250 * time.Millisecond
 
+// A stream that is farBehind has much to lose by a move, such as a read of the store that is under way.
+const farBehind = 10 * time.Second
+
 // shedder ends a merged stream that another puller would serve sooner. Its consumer cannot tell, and reconnects only if it ends.
 type shedder struct {
 	logger *slog.Logger

@@ -38,7 +38,7 @@ func (p *Puller) newZone() leg.Zone {
 func (z zone) Name() string { return z.p.config.Zone }
 
 // Origin never has a near reader cause a registration, unless its owner's failure would have brought that reader here anyway.
-func (z zone) Origin(ranges keys.Set, progressTS uint64, insists bool, hasCopy func() bool) (string, error) {
+func (z zone) Origin(ranges keys.Set, insists bool, hasCopy func() bool) (string, error) {
 	p := z.p
 	pullers := p.sliceAt(ranges[0].Start).Pullers
 	owner, heir := p.health.Of(pullers[0]), slices.Contains(pullers, p.config.Advertise)
@@ -46,8 +46,6 @@ func (z zone) Origin(ranges keys.Set, progressTS uint64, insists bool, hasCopy f
 	offered := len(ranges.Subtract(state.offered)) == 0
 	switch {
 	case pullers[0] == p.config.Advertise, heir && (insists || owner.Gone || (offered || owner.Late()) && hasCopy()):
-		return "", nil
-	case p.handovers.owes(ranges[0].Start, progressTS, p.feed.Now()) && hasCopy(): // The new owner's log may lack what the reader needs.
 		return "", nil
 	case owner.Late():
 		return "", status.Errorf(codes.Unavailable, "the puller is no proxy for %s, which is late or gone", pullers[0])

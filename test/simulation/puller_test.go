@@ -51,6 +51,8 @@ func (a *acknowledged) Progress(*catalog.Subscription) catalog.Progress {
 type puller struct {
 	feed *feed.Feed
 	legs *leg.Service
+	log  *changelog.Log
+	dir  string
 	// life ends with stop, which waits for its goroutines.
 	life context.Context
 	stop func()
@@ -58,10 +60,16 @@ type puller struct {
 
 // startPuller gives the feed little memory for one seed in four, and the log a short one for one in five.
 func startPuller(t *testing.T, seed uint64, store *store, subscriptions *acknowledged) *puller {
-	quiet, disk := slog.New(slog.DiscardHandler), scratch.Open(t.TempDir(), plenty)
+	return startPullerAmong(t, seed, store, subscriptions, plenty, leg.Config{})
+}
+
+// startPullerAmong takes its name and its peers from among.
+func startPullerAmong(t *testing.T, seed uint64, store *store, subscriptions *acknowledged, logBytes int64, among leg.Config) *puller {
+	dir := t.TempDir()
+	quiet, disk := slog.New(slog.DiscardHandler), scratch.Open(dir, plenty)
 	broker := slots.New(slots.Config{Self: "self", Cap: 3, Logger: quiet})
 	broker.SetMembers([]string{"self"})
-	log := changelog.New(changelog.Config{Disk: disk, MemoryBytes: plenty, Logger: quiet})
+	log := changelog.New(changelog.Config{Disk: disk, MemoryBytes: logBytes, Logger: quiet})
 	now, _ := store.Now(t.Context())
 	config := feed.Config{Store: store, Slots: broker, Log: log, MemoryBytes: plenty, Now: now, Logger: quiet}
 	if seed%4 == 3 {
@@ -71,7 +79,7 @@ func startPuller(t *testing.T, seed uint64, store *store, subscriptions *acknowl
 		t.Errorf("%v was taken for lost", lost)
 		return nil
 	}
-	p := &puller{feed: feed.New(config)}
+	p := &puller{feed: feed.New(config), log: log, dir: dir}
 	pool := &backfill.Pool{Store: store, Gate: headroom.NewGate(plenty, plenty), Slots: broker, Disk: disk}
 	refills := refill.NewShelf(refill.Config{Backfill: pool, Log: log, Disk: disk})
 	layout := func() *pullerv1.Layout {
@@ -80,7 +88,7 @@ func startPuller(t *testing.T, seed uint64, store *store, subscriptions *acknowl
 	p.legs = leg.NewService(leg.Config{
 		Catalog: subscriptions, Feed: p.feed, Log: log, Sends: headroom.NewGate(plenty, plenty), Backfill: pool, Refills: refills,
 		Logger: quiet, Sockets: new(headroom.Sockets), Starts: start.New(p.feed, subscriptions, layout), Offers: func(keys.Range) error { return nil }, Layout: layout,
-		CheckListed: func() error { return nil },
+		CheckListed: func() error { return nil }, Self: among.Self, Peers: among.Peers, Dial: among.Dial,
 	})
 
 	ctx, cancel := context.WithCancel(t.Context())

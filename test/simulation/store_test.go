@@ -40,6 +40,10 @@ type store struct {
 	streams  []*stream
 	// One prewrite in loseEvery reaches no feed, which makes a gap there; 0 is none.
 	loseEvery int
+	// valueBytes is the least size of a value.
+	valueBytes int
+	// oldest is the furthest back that any read of history or any registration has begun.
+	oldest time.Duration
 	// onRegistration is called, once, as the next registration of a key arrives.
 	onRegistration map[string]func(tikv.Request)
 }
@@ -76,7 +80,7 @@ func (s *store) write(key string, lockFor time.Duration) {
 		return
 	}
 	row := tikv.Row{Kind: tikv.Prewrite, Key: []byte(key), StartTS: s.timestamp()}
-	row.Value = fmt.Append(nil, row.StartTS)
+	row.Value = fmt.Appendf(nil, "%*d", s.valueBytes, row.StartTS)
 	if lockFor == 0 {
 		row.Kind, row.CommitTS = tikv.Committed, s.timestamp()
 		s.versions[key] = append(s.versions[key], row)
@@ -180,6 +184,7 @@ func (s *store) refusal(route tikv.Route) *tikv.ShardError {
 
 // scan returns each key's lock, and then its versions above ts, newest first.
 func (s *store) scan(span keys.Range, ts uint64) (rows []tikv.Row) {
+	s.oldest = max(s.oldest, time.Since(tso.Time(ts)))
 	for _, key := range allKeys {
 		if !span.Contains(key) {
 			continue

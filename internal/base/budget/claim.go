@@ -18,6 +18,20 @@ type Claim interface {
 	Release()
 }
 
+// Await returns once claim covers a message of so many bytes, part of which has just arrived.
+func Await(ctx context.Context, claim Claim, bytes int) error {
+	if claim.Cover(bytes) {
+		claim.Moved()
+		return nil
+	}
+	select {
+	case <-claim.Ask(bytes):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 type claimsKey struct{}
 
 // WithClaims returns a context for which NewClaim calls newClaim.

@@ -56,6 +56,8 @@ type Log struct {
 	crowded wait.Signal
 	dropped *prometheus.CounterVec
 	turns   *headroom.Gate
+	// onlyOnDisk is set for the log of an annex.
+	onlyOnDisk bool
 
 	mu struct {
 		sync.RWMutex
@@ -77,6 +79,11 @@ type Log struct {
 		// keep is the timestamp above which changes are wanted even with no cursor on them.
 		keep    uint64
 		cursors map[*Cursor]struct{}
+		// reserved says when each reservation was last made.
+		reserved map[reservation]time.Time
+		// annexes is replaced, and never changed in place. They share annexDisk, which is nil until there has been one.
+		annexes   []*Annex
+		annexDisk *scratch.Disk
 		// The DiskError of Stats is the last failure, however old. It came at diskFailed.
 		Stats
 		diskFailed time.Time
@@ -89,7 +96,7 @@ func New(config Config) *Log {
 	l.dropped = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "fairfeed_log_dropped_bytes_total", Help: "Changes that left the log while a consumer might still have read them.",
 	}, []string{"reason"})
-	l.mu.cursors = make(map[*Cursor]struct{})
+	l.mu.cursors, l.mu.reserved = make(map[*Cursor]struct{}), make(map[reservation]time.Time)
 	l.SetSlices(nil)
 	return l
 }
@@ -97,9 +104,14 @@ func New(config Config) *Log {
 // Append copies runs of encoded changes into a new block. It returns a function that reports whether
 // the block has a change within a range, which may be used until the next Append.
 func (l *Log) Append(encoded ...[]byte) (touches func(keys.Range) bool) {
+	covers := min(time.Since(l.appended), maxCovered)
+	l.appended = time.Now()
+	return l.append(covers, encoded...)
+}
+
+func (l *Log) append(covers time.Duration, encoded ...[]byte) (touches func(keys.Range) bool) {
 	b := l.sorter.newBlock(encoded, l.takeSpare)
-	touches = b.rows.touches
-	b.covers, l.appended = min(time.Since(l.appended), maxCovered), time.Now()
+	touches, b.covers = b.rows.touches, covers
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -191,6 +203,9 @@ func (l *Log) Stats() Stats {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	stats := l.mu.Stats
+	if l.mu.annexDisk != nil {
+		stats.DiskBytes += l.mu.annexDisk.Used()
+	}
 	if time.Since(l.mu.diskFailed) > 3*diskCheckInterval {
 		stats.DiskError = nil
 	}

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,7 @@ const (
 	generations, maxSlices = 64, 12
 	// A full disk gives up its oldest file. Those that a reader awaits age slowest, then the spare copies of such, and then all others.
 	awaitedAgeing, spareAgeing, unwantedAgeing = 4, 5, 16
-	// expectFor is how long a call of Expect holds.
+	// expectFor is how long a call of Expect or Reserve holds.
 	expectFor = 10 * time.Second
 )
 
@@ -68,14 +69,40 @@ func (l *Log) Expect(span keys.Range, ts uint64, spare bool) {
 	}
 }
 
-// ageingLocked returns how fast seg ages. A pin that has lost its first changes there awaits none
-// of the later ones: its reader must ask the store, which sends those too.
+// reservation is the changes of a span above a timestamp.
+type reservation keys.Step
+
+// Reserve makes the changes of span above ts the last that a full disk drops, for a while.
+func (l *Log) Reserve(span keys.Range, ts uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.mu.reserved, func(_ reservation, at time.Time) bool { return time.Since(at) > expectFor })
+	l.mu.reserved[reservation{span, ts}] = time.Now()
+}
+
+// isReservedLocked reports whether a reservation has changes in span at or below highTS.
+func (l *Log) isReservedLocked(span keys.Range, highTS uint64) bool {
+	for r, at := range l.mu.reserved {
+		if both := span.Intersect(r.Range); time.Since(at) <= expectFor && r.TS < highTS && !both.Empty() && l.beginsByLocked(keys.Set{both}, r.TS) {
+			return true
+		}
+	}
+	return false
+}
+
+// beginsByLocked reports whether the first changes of set above ts are still there. If they are not, none
+// of the later ones is of use to a reader at ts: it must ask the store, which sends those too.
+func (l *Log) beginsByLocked(set keys.Set, ts uint64) bool {
+	return ts >= l.floorOfLocked(set) || slices.ContainsFunc(l.annexesLocked(set.Span()), func(a *Annex) bool { return ts >= a.start() })
+}
+
+// ageingLocked returns how fast seg ages.
 func (l *Log) ageingLocked(seg *segment) uint64 {
 	ageing, floor := uint64(unwantedAgeing), l.floorOfLocked(keys.Set{seg.span})
 	for c := range l.mu.cursors {
 		switch from, wants := c.wantsLocked(); {
 		case !wants || from >= seg.end || !c.all.Overlaps(seg.span):
-		case c.pin && c.Above < floor && c.Above < l.floorOfLocked(c.all.Clip(seg.span)):
+		case c.pin && c.Above < floor && !l.beginsByLocked(c.all.Clip(seg.span), c.Above):
 		case c.spare:
 			ageing = spareAgeing
 		default:
@@ -85,28 +112,45 @@ func (l *Log) ageingLocked(seg *segment) uint64 {
 	return ageing
 }
 
-// leastWantedLocked returns the segment to give up next. There must be one. Of equally old ones it takes the largest, so that the fewest slices go.
-func (l *Log) leastWantedLocked() (least *segment) {
+// leastWantedLocked returns the segment to give up next, or nil. Of equally old ones it takes the largest, so that the fewest slices go.
+func (l *Log) leastWantedLocked(reserved bool) (least *segment) {
 	var greatestAge uint64
 	seen := make(map[keys.Range]bool)
 	for _, seg := range l.mu.segments {
 		if seen[seg.span] {
 			continue
 		}
-		seen[seg.span] = true
+		if seen[seg.span] = true; l.isReservedLocked(seg.span, seg.highTS) != reserved {
+			continue
+		}
 		age := (l.mu.first + uint64(len(l.mu.blocks)) - seg.generation) * l.ageingLocked(seg)
-		if age > greatestAge || age == greatestAge && seg.file.Size() > least.file.Size() {
+		if least == nil || age > greatestAge || age == greatestAge && seg.file.Size() > least.file.Size() {
 			least, greatestAge = seg, age
 		}
 	}
 	return least
 }
 
-// evict gives up one segment, which raises the floor of its keys.
+// evict gives up one segment or one annex, and what is reserved last.
 func (l *Log) evict(reason string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	seg := l.leastWantedLocked()
+	for _, reserved := range []bool{false, true} {
+		if seg := l.leastWantedLocked(reserved); seg != nil {
+			l.evictLocked(seg, reason)
+			return
+		}
+		for _, a := range l.annexesLocked(keys.Everything) {
+			if l.isReservedLocked(a.span, a.joins) == reserved {
+				a.Abandon()
+				return
+			}
+		}
+	}
+}
+
+// evictLocked raises the floor of the segment's keys.
+func (l *Log) evictLocked(seg *segment, reason string) {
 	seg.evicted.Store(true)
 	l.dropped.WithLabelValues(reason).Add(float64(seg.file.Size()))
 	l.mu.floors.Raise(seg.span, seg.highTS)
@@ -162,4 +206,5 @@ func (s *spiller) freeSegments() {
 	for _, seg := range freed {
 		seg.file.Remove()
 	}
+	s.tidyAnnexes()
 }

@@ -49,6 +49,10 @@ func (l *Log) Run(ctx context.Context) {
 			for _, seg := range s.mu.segments {
 				seg.file.Remove()
 			}
+			for _, a := range l.listAnnexes() {
+				a.Abandon()
+			}
+			l.tidyAnnexes()
 			return
 		case <-wanted:
 			evicted <- s.giveWay()
@@ -69,13 +73,15 @@ func (l *Log) Run(ctx context.Context) {
 
 // giveWay frees a file for another user of the disk, and reports whether there was one.
 func (s *spiller) giveWay() bool {
-	if len(s.mu.segments) == 0 {
+	if !s.hasFiles() {
 		return false
 	}
 	s.evict("disk_limit")
 	s.freeSegments()
 	return true
 }
+
+func (s *spiller) hasFiles() bool { return len(s.mu.segments) > 0 || len(s.listAnnexes()) > 0 }
 
 func (l *Log) checkDisk() {
 	file, err := l.config.Disk.Create()
@@ -86,7 +92,9 @@ func (l *Log) checkDisk() {
 }
 
 // crowdedLocked leaves room for what arrives during a write.
-func (l *Log) crowdedLocked() bool { return l.mu.MemoryBytes > l.roomLocked(l.config.MemoryBytes/4*3) }
+func (l *Log) crowdedLocked() bool {
+	return l.onlyOnDisk || l.mu.MemoryBytes > l.roomLocked(l.config.MemoryBytes/4*3)
+}
 
 func (l *Log) dropUnwanted() {
 	l.mu.Lock()
@@ -116,7 +124,7 @@ func (s *spiller) spillOldest() bool {
 
 	switch disk, size := s.config.Disk, int64(len(inMemory.data)); {
 	case size <= disk.Free()-disk.Limit()/spareParts:
-	case len(s.mu.segments) > 0 && size <= disk.Limit()/2:
+	case s.hasFiles() && size <= disk.Limit()/2:
 		s.evict("disk_limit")
 		return true
 	default:

@@ -99,10 +99,9 @@ func (f *Feed) drop(set keys.Set, span keys.Range) {
 	defer f.lockEverything()()
 	f.forgotten.Forget(f.log.Floor())
 	var freed []keys.Range
-	for _, s := range f.unwantedLocked(set, span) {
-		if !f.mayRegisterAgain(s) {
-			continue
-		}
+	dropped := slices.DeleteFunc(f.unwantedLocked(set, span), func(s *shard) bool { return !f.mayRegisterAgain(s) })
+	f.rememberLocked(dropped)
+	for _, s := range dropped {
 		if s.State() != unfollowed {
 			f.forgotten.Raise(s.Span(), f.output.highTS)
 		}

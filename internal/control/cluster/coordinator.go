@@ -90,8 +90,7 @@ func (c *coordinator) coordinate(ctx context.Context, snap *snapshot) error {
 	}
 	p.next.live = layout.Step(p.next.live, p.next.plan, p.roster, func(successor, owner, key string) bool {
 		return p.next.plan.Equal(p.state.plan) && !p.health[successor].SlowBeside(p.health[owner]) &&
-			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion()) &&
-			(p.survey().covers(successor, owner, key) || !p.health.canWait(owner, p.roster) || time.Since(c.revisionSeen) > lateLegPatience)
+			p.survey().abreast(successor, owner, key, p.view.Layout.GetVersion())
 	})
 	p.next.zones = p.zones()
 	if p.next.live.Equal(p.state.live) && p.next.plan.Equal(p.state.plan) && slices.Equal(p.next.seats, p.state.seats) &&

@@ -132,8 +132,6 @@ type puller struct {
 	stop func()
 
 	filling, lagging, scanning atomic.Bool
-	// owing says that its legs are a minute behind. Its log always began half a minute ago.
-	owing atomic.Bool
 	// unregistered is how many shards of each slice it has yet to register. Each Inspect registers one.
 	unregistered atomic.Int64
 	// capacity, unless 0, is how many shards it can own. Past that it is over capacity, and never fills.
@@ -247,10 +245,7 @@ func (p *puller) Inspect(context.Context, *peerv1.InspectRequest) (*peerv1.Inspe
 	// Like a real puller, it follows only the slices that it owns or is about to.
 	response, view := &peerv1.InspectResponse{Puller: status}, p.View()
 	for _, r := range view.Owned(p.addr).Union(view.Awaited(p.addr)) {
-		reach := &peerv1.Resolved{Slice: r.Proto(), Ts: resolved, Shards: status.GetShards(), LoggedSinceTs: tso.FromTime(time.Unix(970, 0))}
-		if response.Slices = append(response.Slices, reach); p.owing.Load() {
-			reach.OwedSinceTs = tso.FromTime(time.Unix(940, 0))
-		}
+		response.Slices = append(response.Slices, &peerv1.Resolved{Slice: r.Proto(), Ts: resolved, Shards: status.GetShards()})
 	}
 	return response, nil
 }

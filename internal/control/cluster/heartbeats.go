@@ -21,9 +21,3 @@ func (h heartbeats) steady(roster layout.Roster) bool {
 	slow := func(addr string) bool { return h[addr].Gone || h.slow(addr, roster) }
 	return 2*len(unsaturated) >= len(roster.Serving) && !slices.ContainsFunc(slices.Concat(roster.Serving, roster.Draining), slow)
 }
-
-// canWait reports whether a hand-over from owner may wait for late readers. It must not while a puller lacks room:
-// this hand-over may be the cure, and no other is planned before it ends. The late readers then stay with the former owner.
-func (h heartbeats) canWait(owner string, roster layout.Roster) bool {
-	return !slices.Contains(roster.Draining, owner) && !slices.ContainsFunc(roster.Serving, func(addr string) bool { return !h[addr].HasRoom() })
-}

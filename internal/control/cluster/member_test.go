@@ -82,31 +82,6 @@ func TestANewcomerOwnsNothingUntilItIsFresh(t *testing.T) {
 	f.checkEven(all...)
 }
 
-func TestAHandOverWaitsForLegsThatAreBehindTheSuccessorsLog(t *testing.T) {
-	f := newFixture(t)
-	owner := f.startSettled(1)[0]
-	owner.owing.Store(true)
-	newcomer := f.start()
-	f.await("the newcomer is listed", func() bool { return newcomer.lists(newcomer) })
-	f.awaitMore(&newcomer.inspections)
-	if owned := newcomer.View().Owned(newcomer.addr); len(owned) > 0 {
-		t.Fatalf("it owns %v too early", owned)
-	}
-	owner.owing.Store(false)
-	f.settled(owner, newcomer)
-	f.checkEven(owner, newcomer)
-}
-
-func TestAHandOverWaitsForNoLateLegWhileAPullerLacksRoom(t *testing.T) {
-	f := newFixture(t)
-	owner := f.startSettled(1)[0]
-	owner.owing.Store(true)
-	f.saturated.Store(true)
-	newcomer := f.start()
-	f.settled(owner, newcomer)
-	f.checkEven(owner, newcomer)
-}
-
 func TestTheFirstCutSharesOutAHotRange(t *testing.T) {
 	f := newFixture(t)
 	for shard := range 6 {

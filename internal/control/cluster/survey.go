@@ -23,8 +23,6 @@ const (
 	changeBytes = 700
 	// maxLagBehindOwner allows for storage nodes that resolve out of phase.
 	maxLagBehindOwner = 2 * time.Second
-	// A hand-over waits up to lateLegPatience for legs that are behind.
-	lateLegPatience = 3 * time.Minute
 )
 
 // Live reports whether all but a few of some shards are.
@@ -95,13 +93,6 @@ func (s survey) abreast(successor, owner, key string, version uint64) bool {
 	reach := s[successor].sliceAt(key)
 	ts := max(reach.GetTs(), reach.GetCaughtUpTs())
 	return s[successor].layoutVersion >= version && ts > 0 && tso.Add(ts, maxLagBehindOwner) >= s[owner].sliceAt(key).GetTs()
-}
-
-// covers reports whether successor's log has what owner's late legs are owed in the slice that holds key.
-// Once it is the owner their streams may open there at any moment, and the store costs many times what a log does.
-func (s survey) covers(successor, owner, key string) bool {
-	owed := s[owner].sliceAt(key).GetOwedSinceTs()
-	return owed == 0 || s[successor].sliceAt(key).GetLoggedSinceTs() <= owed
 }
 
 func (r report) sliceAt(key string) *peerv1.Resolved {

@@ -46,6 +46,10 @@ type debt struct {
 	storeUpTo uint64
 	// A consumer that came back gets a refill while it owes less than sortsBelow.
 	sortsBelow time.Duration
+	// isFirst says that no earlier leg has ended within it.
+	isFirst bool
+	// shunned says when each puller's log last failed the leg.
+	shunned map[string]time.Time
 }
 
 func (l *leg) reader() refill.Reader {
@@ -56,8 +60,8 @@ func (l *leg) reader() refill.Reader {
 // recallDebt finds the stream's state, by what the consumer's last leg on these keys still owed.
 func (l *leg) recallDebt() debt {
 	last, from := l.service.config.Refills.Debt(l.reader()), l.progress().TS
-	d := debt{Debt: last, state: streamNew}
-	if d.Logged = false; from >= last.UpTo {
+	d := debt{Debt: last, state: streamNew, isFirst: from >= last.UpTo, shunned: make(map[string]time.Time)}
+	if d.Logged = false; d.isFirst {
 		d.UpTo, d.From = 0, 0
 	}
 	switch {

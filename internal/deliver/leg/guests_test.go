@@ -28,7 +28,7 @@ func TestALateHeirSendsBackAllButTheReadersThatInsist(t *testing.T) {
 	var late atomic.Bool
 	f.config.Feed, f.config.Log, f.config.Starts = followed, log, start.New(followed, f.catalog, nil)
 	f.config.Backfill.Gate = f.config.Sends
-	f.config.Declines = func(_ keys.Range, _ uint64, insists bool) error {
+	f.config.Declines = func(_ keys.Range, insists bool) error {
 		if late.Load() && !insists {
 			return status.Error(codes.Unavailable, "go to the owner")
 		}
@@ -115,28 +115,4 @@ func TestWhatMayBeAHostsOwnFaultMakesNoPullerSlow(t *testing.T) {
 			}
 		})
 	}
-}
-
-// resolvedFeed has every key resolved up to the present.
-type resolvedFeed struct{ *feed.Feed }
-
-func (f resolvedFeed) Resolved(keys.Set) uint64 { return f.Now() }
-
-func TestAFormerOwnerFollowsTheKeysOfAHeldReaderWhileItProbes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, log, began := newService(oneSubscription{}), changelog.New(changelog.Config{MemoryBytes: 1 << 20}), now()
-		followed := feed.New(feed.Config{Log: log, Now: began})
-		followed.Follow(subscribed, began)
-		s.config.Feed, s.config.Log, s.config.Backfill.Gate = resolvedFeed{followed}, log, s.config.Sends
-		for _, held := range []bool{true, true, true, false} {
-			catalogtest.Must(s.Probe(t.Context(), &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: began, Held: held}))
-			time.Sleep(heldFor * 2 / 3)
-			if followed.Retain(nil); held != (len(followed.Unfollowed(subscribed)) == 0) {
-				t.Fatalf("after a probe with held=%v, it has let go of %v", held, followed.Unfollowed(subscribed))
-			}
-			if held != (s.Readers() > 0) {
-				t.Fatalf("after a probe with held=%v, a drain would wait for %d readers", held, s.Readers())
-			}
-		}
-	})
 }

@@ -51,6 +51,8 @@ type leg struct {
 
 	sub                   atomic.Pointer[catalog.Subscription]
 	established, recalled atomic.Bool
+	// borrowedTo is set while logs have served all of its repairs: to the first watermark that they brought, or else to the end of the debt.
+	borrowedTo atomic.Uint64
 	// aged is the last forecast's, and aging paces the next.
 	aged  atomic.Bool
 	aging rate.Sometimes

@@ -30,7 +30,7 @@ var errNewOrigin = status.Error(codes.Unavailable, "the leg is now better served
 type Zone interface {
 	Name() string
 	// Origin returns the puller for which to be a proxy, or "" to serve a near leg from here, or why neither would do.
-	Origin(ranges keys.Set, progressTS uint64, insists bool, hasCopy func() bool) (string, error)
+	Origin(ranges keys.Set, insists bool, hasCopy func() bool) (string, error)
 	Read(ctx context.Context, origin string, request *pullerv1.ReadRequest, deliver func(*pullerv1.ReadResponse) error) error
 	Probe(ctx context.Context, origin string, leg *pullerv1.Leg) (*pullerv1.ProbeResponse, error)
 	// DictionaryLimits bounds how many the puller may write, and the bytes of each one's reader.
@@ -51,11 +51,11 @@ func (s *Service) crossing(ctx context.Context, request *pullerv1.ReadRequest) Z
 	return zone
 }
 
-func (s *Service) origin(request *pullerv1.Leg, ranges keys.Set, progressTS uint64, hasCopy func() bool) (string, error) {
+func (s *Service) origin(request *pullerv1.Leg, ranges keys.Set, hasCopy func() bool) (string, error) {
 	if !request.Near || s.config.Zone == nil || len(ranges) == 0 {
 		return "", nil
 	}
-	return s.config.Zone.Origin(ranges, progressTS, request.Insists, hasCopy)
+	return s.config.Zone.Origin(ranges, request.Insists, hasCopy)
 }
 
 func (s *Service) hasCopy(sub *catalog.Subscription, ranges keys.Set, progress keys.Progress) bool {
@@ -85,14 +85,14 @@ func originFailed(origin string, err error) error {
 func (l *leg) chooseOrigin(ctx context.Context) (string, error) {
 	s, request := l.service, l.request.Leg
 	hasCopy := func() bool { return s.hasCopy(l.sub.Load(), l.ranges, l.progress()) }
-	origin, err := s.origin(request, l.ranges, request.ProgressTs, hasCopy)
+	origin, err := s.origin(request, l.ranges, hasCopy)
 	if err != nil {
 		return "", err
 	}
 	go func() {
 		for wait.Sleep(ctx, originInterval) {
-			now, err := s.origin(request, l.ranges, l.progress().TS, func() bool { return origin == "" || hasCopy() })
-			if err != nil || now != origin || origin != "" && s.declines(request, l.progress().TS) != nil {
+			now, err := s.origin(request, l.ranges, func() bool { return origin == "" || hasCopy() })
+			if err != nil || now != origin || origin != "" && s.declines(request) != nil {
 				l.sendBack(errNewOrigin)
 			}
 		}

@@ -26,7 +26,7 @@ type fakeZone struct {
 	reading atomic.Pointer[context.Context]
 }
 
-func (z *fakeZone) Origin(keys.Set, uint64, bool, func() bool) (string, error) {
+func (z *fakeZone) Origin(keys.Set, bool, func() bool) (string, error) {
 	return *z.origin.Load(), nil
 }
 

@@ -335,13 +335,3 @@ func TestOnlyASecondStreamThatEndsWithoutAWatermarkSendsItsConsumerToTheStore(t 
 		}
 	})
 }
-
-func TestOnlyLegsThatTrailTheirOwnPullerAreOwedItsLog(t *testing.T) {
-	at := func(seconds int) uint64 { return tso.Add(1<<50, time.Duration(seconds)*time.Second) }
-	late := Late{{Range: shard('a'), TS: at(10)}, {Range: shard('a'), TS: at(5)}, {Range: shard('f'), TS: at(1)}}
-	for resolved, want := range map[uint64]uint64{at(20): at(5), at(6): 0, 0: 0} { // as when a transaction holds the slice, or it starts
-		if got := late.OwedSince(shard('a'), resolved); got != want {
-			t.Errorf("resolved to %d, they are owed since %d, want %d", resolved, got, want)
-		}
-	}
-}

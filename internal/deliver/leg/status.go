@@ -40,6 +40,8 @@ type legStatus struct {
 	mu                  sync.Mutex
 	scanning, behindLog bool
 	snapshotRows        uint64
+	// lender is a puller whose log it is reading, if any.
+	lender string
 	// hindrances counts the waits of each kind that are under way, and hindered sums those that are over.
 	hindrances [hindranceKinds]int
 	hindered   time.Duration
@@ -79,6 +81,12 @@ func (s *legStatus) repairing() (over func()) {
 		s.history.Store(nil)
 		s.update(func() { s.behindLog = false })
 	}
+}
+
+// borrowing shows that the leg reads another puller's log, until over is called.
+func (s *legStatus) borrowing(puller string) (over func()) {
+	s.update(func() { s.lender = puller })
+	return func() { s.update(func() { s.lender = "" }) }
 }
 
 // awaitConsumer notes that pages wait for the reader to take earlier ones, until over is called.
@@ -158,7 +166,7 @@ func (s *legStatus) blockedFor() time.Duration {
 func (l *leg) obstacle() (what string, heldBack bool) {
 	s := &l.status
 	s.mu.Lock()
-	blocked, hindrances, job := s.blockedForLocked(), s.hindrances, s.history.Load()
+	blocked, hindrances, job, lender := s.blockedForLocked(), s.hindrances, s.history.Load(), s.lender
 	if s.scanning {
 		job = cmp.Or(job, s.snapshot.Load())
 	}
@@ -187,6 +195,8 @@ func (l *leg) obstacle() (what string, heldBack bool) {
 			what += " (" + pacing + ")"
 		}
 		return what, heldBack
+	case lender != "":
+		return "old changes from the log of puller " + lender, false
 	}
 	return "", false
 }

@@ -170,7 +170,7 @@ func (s *Starter) plan(wanted keys.Set, heard []report) (starts keys.Timeline, a
 				}
 				timelines = append(timelines, timeline)
 			}
-			return earliest(timelines).Only(set)
+			return keys.Earliest(timelines).Only(set)
 		}
 		fresh, freshTS := freshest(needs, span)
 		starts = append(starts, meeting(within, floor).Join(meeting(within.Intersect(fresh), max(floor, tso.Add(freshTS, -spread))))...)
@@ -247,12 +247,4 @@ func stragglersBelow(needs []need, now uint64) uint64 {
 	}
 	slices.Sort(recent)
 	return tso.Add(recent[(len(recent)+2)/4], -spread)
-}
-
-// earliest joins halves, so that many small timelines cost little more than their steps.
-func earliest(timelines []keys.Timeline) keys.Timeline {
-	if half := len(timelines) / 2; half > 0 {
-		return earliest(timelines[:half]).Earliest(earliest(timelines[half:]))
-	}
-	return timelines[0]
 }

@@ -52,7 +52,7 @@ func (g *Guard) rationStream(server any, stream grpc.ServerStream, info *grpc.St
 	}
 	defer ended()
 	defer c.releaseIfReset(stream.Context())
-	if info.FullMethod == pullerv1.Puller_Read_FullMethodName {
+	if info.FullMethod == pullerv1.Puller_Read_FullMethodName || info.FullMethod == pullerv1.Puller_ReadLog_FullMethodName {
 		c.room = g.legs
 	}
 	c.ctx, c.cancel = context.WithCancelCause(budget.WithClaims(c.ctx, c.newClaim))

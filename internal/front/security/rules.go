@@ -48,6 +48,8 @@ var callers = map[string]Role{
 
 	peerv1.Peer_Inspect_FullMethodName:            Peer,
 	pullerv1.Puller_ReadDictionary_FullMethodName: Peer,
+	pullerv1.Puller_ListLog_FullMethodName:        Peer,
+	pullerv1.Puller_ReadLog_FullMethodName:        Peer,
 	peerv1.Peer_Heartbeat_FullMethodName:          Peer,
 	peerv1.Peer_GiveWay_FullMethodName:            Peer,
 	peerv1.Peer_Load_FullMethodName:               Peer,

@@ -60,7 +60,7 @@ func (p Progress) Advance(ts uint64, ahead Timeline) Progress {
 		return p
 	}
 	p.TS = max(p.TS, ts)
-	p.Ahead = combine(p.Ahead, ahead, func(old, added uint64) uint64 {
+	p.Ahead = p.Ahead.Combine(ahead, func(old, added uint64) uint64 {
 		if later := max(old, added); later > p.TS {
 			return later
 		}
@@ -83,17 +83,34 @@ func (p Progress) After(message *pullerv1.ReadResponse) Progress {
 
 // Join returns the later of the two timestamps of every key.
 func (t Timeline) Join(other Timeline) Timeline {
-	return combine(t, other, func(a, b uint64) uint64 { return max(a, b) })
+	return t.Combine(other, func(a, b uint64) uint64 { return max(a, b) })
 }
 
 // Earliest returns the earlier of the two timestamps of every key. A key that only one of them has keeps that one's.
 func (t Timeline) Earliest(other Timeline) Timeline {
-	return combine(t, other, func(a, b uint64) uint64 {
+	return t.Combine(other, func(a, b uint64) uint64 {
 		if a == 0 || b == 0 {
 			return a + b
 		}
 		return min(a, b)
 	})
+}
+
+// Earliest is Timeline.Earliest of them all. It joins halves, so that many small timelines cost little more than their steps.
+func Earliest(timelines []Timeline) Timeline {
+	switch half := len(timelines) / 2; len(timelines) {
+	case 0:
+		return nil
+	case 1:
+		return timelines[0]
+	default:
+		return Earliest(timelines[:half]).Earliest(Earliest(timelines[half:]))
+	}
+}
+
+// AtMost returns t with no timestamp above ts.
+func (t Timeline) AtMost(ts uint64) Timeline {
+	return t.Combine(nil, func(own, _ uint64) uint64 { return min(own, ts) })
 }
 
 // Only returns the steps of t within set.
@@ -102,11 +119,12 @@ func (t Timeline) Only(set Set) Timeline {
 	for i, r := range set {
 		mask[i] = Step{r, math.MaxUint64}
 	}
-	return combine(t, mask, func(a, b uint64) uint64 { return min(a, b) })
+	return t.Combine(mask, func(a, b uint64) uint64 { return min(a, b) })
 }
 
-// combine gives each key the timestamp that pick makes of its two. It takes time in proportion to their steps.
-func combine(a, b Timeline, pick func(a, b uint64) uint64) (combined Timeline) {
+// Combine gives each key the timestamp that pick makes of its two. It takes time in proportion to their steps.
+func (t Timeline) Combine(other Timeline, pick func(a, b uint64) uint64) (combined Timeline) {
+	a, b := t, other
 	// look returns the timestamp of key, and the next key at which that changes.
 	look := func(t Timeline, key string) (ts uint64, until string) {
 		switch {

@@ -378,8 +378,10 @@ type InspectResponse struct {
 	RegistrationSeconds float64 `protobuf:"fixed64,12,opt,name=registration_seconds,json=registrationSeconds,proto3" json:"registration_seconds,omitempty"`
 	// The layout that it has acted on.
 	LayoutVersion uint64 `protobuf:"varint,13,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last layout for which it has copied all that it can of its slices' logs.
+	InheritedVersion uint64 `protobuf:"varint,14,opt,name=inherited_version,json=inheritedVersion,proto3" json:"inherited_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
@@ -471,6 +473,13 @@ func (x *InspectResponse) GetRegistrationSeconds() float64 {
 func (x *InspectResponse) GetLayoutVersion() uint64 {
 	if x != nil {
 		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetInheritedVersion() uint64 {
+	if x != nil {
+		return x.InheritedVersion
 	}
 	return 0
 }
@@ -658,11 +667,7 @@ type Resolved struct {
 	// In `slices` only: how far the puller has had every change that was made, though a lock may hold `ts` further back.
 	CaughtUpTs uint64 `protobuf:"varint,3,opt,name=caught_up_ts,json=caughtUpTs,proto3" json:"caught_up_ts,omitempty"`
 	// Those that it follows there.
-	Shards *v1.ShardCounts `protobuf:"bytes,4,opt,name=shards,proto3" json:"shards,omitempty"`
-	// In `slices` only. A puller that is to take the slice over has logged all of its changes above `logged_since_ts`.
-	// The established legs that are behind at this one, if any, are owed those above `owed_since_ts`.
-	LoggedSinceTs uint64 `protobuf:"varint,5,opt,name=logged_since_ts,json=loggedSinceTs,proto3" json:"logged_since_ts,omitempty"`
-	OwedSinceTs   uint64 `protobuf:"varint,6,opt,name=owed_since_ts,json=owedSinceTs,proto3" json:"owed_since_ts,omitempty"`
+	Shards        *v1.ShardCounts `protobuf:"bytes,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,20 +728,6 @@ func (x *Resolved) GetShards() *v1.ShardCounts {
 		return x.Shards
 	}
 	return nil
-}
-
-func (x *Resolved) GetLoggedSinceTs() uint64 {
-	if x != nil {
-		return x.LoggedSinceTs
-	}
-	return 0
-}
-
-func (x *Resolved) GetOwedSinceTs() uint64 {
-	if x != nil {
-		return x.OwedSinceTs
-	}
-	return 0
 }
 
 type LegReport struct {
@@ -1189,7 +1180,7 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\aslowest\x18\x02 \x01(\rR\aslowest\x12\x14\n" +
 	"\x05nodes\x18\x03 \x01(\bR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"scan_costs\x18\x04 \x01(\bR\tscanCosts\"\xe3\x03\n" +
+	"scan_costs\x18\x04 \x01(\bR\tscanCosts\"\x90\x04\n" +
 	"\x0fInspectResponse\x121\n" +
 	"\x06puller\x18\x01 \x01(\v2\x19.fairfeed.v1.PullerStatusR\x06puller\x12J\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2$.fairfeed.peer.v1.SubscriptionReportR\rsubscriptions\x12-\n" +
@@ -1201,7 +1192,8 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	" \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\x06slices\x12'\n" +
 	"\x0fstandby_pending\x18\v \x01(\bR\x0estandbyPending\x121\n" +
 	"\x14registration_seconds\x18\f \x01(\x01R\x13registrationSeconds\x12%\n" +
-	"\x0elayout_version\x18\r \x01(\x04R\rlayoutVersion\"\xaa\x04\n" +
+	"\x0elayout_version\x18\r \x01(\x04R\rlayoutVersion\x12+\n" +
+	"\x11inherited_version\x18\x0e \x01(\x04R\x10inheritedVersion\"\xaa\x04\n" +
 	"\x12SubscriptionReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
 	"\bresolved\x18\x06 \x03(\v2\x1a.fairfeed.peer.v1.ResolvedR\bresolved\x120\n" +
@@ -1222,15 +1214,13 @@ const file_fairfeed_peer_v1_peer_proto_rawDesc = "" +
 	"\theld_back\x18\x03 \x01(\bR\bheldBack\x12\x1f\n" +
 	"\vawaits_turn\x18\n" +
 	" \x01(\bR\n" +
-	"awaitsTurn\"\xe7\x01\n" +
+	"awaitsTurn\"\xa7\x01\n" +
 	"\bResolved\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x05slice\x12\x0e\n" +
 	"\x02ts\x18\x02 \x01(\x04R\x02ts\x12 \n" +
 	"\fcaught_up_ts\x18\x03 \x01(\x04R\n" +
 	"caughtUpTs\x120\n" +
-	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shards\x12&\n" +
-	"\x0flogged_since_ts\x18\x05 \x01(\x04R\rloggedSinceTs\x12\"\n" +
-	"\rowed_since_ts\x18\x06 \x01(\x04R\vowedSinceTs\"\xe0\x05\n" +
+	"\x06shards\x18\x04 \x01(\v2\x18.fairfeed.v1.ShardCountsR\x06shardsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xe0\x05\n" +
 	"\tLegReport\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12)\n" +
 	"\x04span\x18\x02 \x01(\v2\x15.fairfeed.v1.KeyRangeR\x04span\x127\n" +

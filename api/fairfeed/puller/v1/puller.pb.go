@@ -25,6 +25,243 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Every change of each key above since, and up to until. It has only the keys of until.
+type Stretch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Since *Timeline              `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until *Timeline              `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	// The changes above these have, in turn: any, their deleted rows, and all their previous values.
+	PreviousSince []uint64 `protobuf:"varint,3,rep,packed,name=previous_since,json=previousSince,proto3" json:"previous_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Stretch) GetSince() *Timeline {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Stretch) GetUntil() *Timeline {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Stretch) GetPreviousSince() []uint64 {
+	if x != nil {
+		return x.PreviousSince
+	}
+	return nil
+}
+
+type ListLogRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*v1.KeyRange         `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The caller has a use for the changes above from_ts and up to to_ts.
+	FromTs        uint64 `protobuf:"varint,2,opt,name=from_ts,json=fromTs,proto3" json:"from_ts,omitempty"`
+	ToTs          uint64 `protobuf:"varint,3,opt,name=to_ts,json=toTs,proto3" json:"to_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLogRequest) Reset() {
+	*x = ListLogRequest{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLogRequest) ProtoMessage() {}
+
+func (x *ListLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLogRequest.ProtoReflect.Descriptor instead.
+func (*ListLogRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListLogRequest) GetRanges() []*v1.KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ListLogRequest) GetFromTs() uint64 {
+	if x != nil {
+		return x.FromTs
+	}
+	return 0
+}
+
+func (x *ListLogRequest) GetToTs() uint64 {
+	if x != nil {
+		return x.ToTs
+	}
+	return 0
+}
+
+type ListLogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stretches     []*Stretch             `protobuf:"bytes,1,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLogResponse) Reset() {
+	*x = ListLogResponse{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLogResponse) ProtoMessage() {}
+
+func (x *ListLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLogResponse.ProtoReflect.Descriptor instead.
+func (*ListLogResponse) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListLogResponse) GetStretches() []*Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+type ReadLogRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stretch *Stretch               `protobuf:"bytes,1,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	// The standing of the leg that the changes are for, if any.
+	Established bool                         `protobuf:"varint,2,opt,name=established,proto3" json:"established,omitempty"`
+	Priority    v1.SubscriptionSpec_Priority `protobuf:"varint,3,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
+	// The caller's.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogRequest) Reset() {
+	*x = ReadLogRequest{}
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogRequest) ProtoMessage() {}
+
+func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogRequest) Descriptor() ([]byte, []int) {
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadLogRequest) GetStretch() *Stretch {
+	if x != nil {
+		return x.Stretch
+	}
+	return nil
+}
+
+func (x *ReadLogRequest) GetEstablished() bool {
+	if x != nil {
+		return x.Established
+	}
+	return false
+}
+
+func (x *ReadLogRequest) GetPriority() v1.SubscriptionSpec_Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return v1.SubscriptionSpec_Priority(0)
+}
+
+func (x *ReadLogRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type DictionaryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and not 0.
@@ -37,7 +274,7 @@ type DictionaryRequest struct {
 
 func (x *DictionaryRequest) Reset() {
 	*x = DictionaryRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +286,7 @@ func (x *DictionaryRequest) String() string {
 func (*DictionaryRequest) ProtoMessage() {}
 
 func (x *DictionaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[0]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +299,7 @@ func (x *DictionaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DictionaryRequest.ProtoReflect.Descriptor instead.
 func (*DictionaryRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{0}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DictionaryRequest) GetId() uint64 {
@@ -102,7 +339,7 @@ type Reader struct {
 
 func (x *Reader) Reset() {
 	*x = Reader{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +351,7 @@ func (x *Reader) String() string {
 func (*Reader) ProtoMessage() {}
 
 func (x *Reader) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[1]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +364,7 @@ func (x *Reader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reader.ProtoReflect.Descriptor instead.
 func (*Reader) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{1}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reader) GetName() string {
@@ -241,7 +478,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +490,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[2]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +503,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{2}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Plan) GetReader() *Reader {
@@ -458,7 +695,7 @@ type FormerPart struct {
 
 func (x *FormerPart) Reset() {
 	*x = FormerPart{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +707,7 @@ func (x *FormerPart) String() string {
 func (*FormerPart) ProtoMessage() {}
 
 func (x *FormerPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[3]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +720,7 @@ func (x *FormerPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPart.ProtoReflect.Descriptor instead.
 func (*FormerPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{3}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FormerPart) GetDivision() uint64 {
@@ -517,7 +754,7 @@ type GetLayoutRequest struct {
 
 func (x *GetLayoutRequest) Reset() {
 	*x = GetLayoutRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +766,7 @@ func (x *GetLayoutRequest) String() string {
 func (*GetLayoutRequest) ProtoMessage() {}
 
 func (x *GetLayoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[4]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +779,7 @@ func (x *GetLayoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayoutRequest.ProtoReflect.Descriptor instead.
 func (*GetLayoutRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{4}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLayoutRequest) GetName() string {
@@ -565,7 +802,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +814,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[5]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +827,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{5}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Layout) GetVersion() uint64 {
@@ -624,7 +861,7 @@ type Zone struct {
 
 func (x *Zone) Reset() {
 	*x = Zone{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +873,7 @@ func (x *Zone) String() string {
 func (*Zone) ProtoMessage() {}
 
 func (x *Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[6]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +886,7 @@ func (x *Zone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zone.ProtoReflect.Descriptor instead.
 func (*Zone) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{6}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Zone) GetName() string {
@@ -677,7 +914,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +926,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[7]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +939,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{7}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timeline) GetStarts() [][]byte {
@@ -750,7 +987,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +999,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[8]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +1012,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{8}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Leg) GetReader() *Reader {
@@ -887,7 +1124,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1136,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[9]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1149,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{9}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Selection) GetFromTs() uint64 {
@@ -964,7 +1201,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1213,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[10]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1226,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{10}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unchanged) GetAfterTs() uint64 {
@@ -1034,7 +1271,7 @@ type SchemaStep struct {
 
 func (x *SchemaStep) Reset() {
 	*x = SchemaStep{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1283,7 @@ func (x *SchemaStep) String() string {
 func (*SchemaStep) ProtoMessage() {}
 
 func (x *SchemaStep) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[11]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1296,7 @@ func (x *SchemaStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaStep.ProtoReflect.Descriptor instead.
 func (*SchemaStep) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{11}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SchemaStep) GetStep() isSchemaStep_Step {
@@ -1225,7 +1462,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1474,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[12]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1487,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{12}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetRange() *v1.KeyRange {
@@ -1291,7 +1528,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1540,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[13]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1553,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{13}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRequest) GetLeg() *Leg {
@@ -1413,14 +1650,16 @@ type ReadResponse struct {
 	Unchanged *Unchanged `protobuf:"bytes,70,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// In place of changes: where they are in the leg's dictionary, as pairs of an offset and a length.
 	// Each offset is relative to the end of the run before.
-	Copies        []int64 `protobuf:"zigzag64,71,rep,packed,name=copies,proto3" json:"copies,omitempty"`
+	Copies []int64 `protobuf:"zigzag64,71,rep,packed,name=copies,proto3" json:"copies,omitempty"`
+	// From ReadLog: the time in which the changes were logged.
+	CoversNs      int64 `protobuf:"varint,72,opt,name=covers_ns,json=coversNs,proto3" json:"covers_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[14]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1671,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[14]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1684,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{14}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadResponse) GetChanges() []byte {
@@ -1553,12 +1792,19 @@ func (x *ReadResponse) GetCopies() []int64 {
 	return nil
 }
 
+func (x *ReadResponse) GetCoversNs() int64 {
+	if x != nil {
+		return x.CoversNs
+	}
+	return 0
+}
+
 type ProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LayoutVersion uint64                 `protobuf:"varint,3,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	// The puller follows the leg's keys, and the store has resolved them there about as far as the stream has come.
 	Abreast bool `protobuf:"varint,7,opt,name=abreast,proto3" json:"abreast,omitempty"`
-	// Its log has every change that the stream lacks.
+	// Its log has every change that the stream lacks, or will have once it has copied them from a peer's.
 	Covers bool `protobuf:"varint,8,opt,name=covers,proto3" json:"covers,omitempty"`
 	// How many of the store's servers it does not hear from, the placement server included.
 	Unheard uint32 `protobuf:"varint,9,opt,name=unheard,proto3" json:"unheard,omitempty"`
@@ -1584,7 +1830,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[15]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1842,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[15]
+	mi := &file_fairfeed_puller_v1_puller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1855,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{15}
+	return file_fairfeed_puller_v1_puller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeResponse) GetLayoutVersion() uint64 {
@@ -1707,7 +1953,22 @@ var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"9\n" +
+	"\x1ffairfeed/puller/v1/puller.proto\x12\x12fairfeed.puller.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x98\x01\n" +
+	"\aStretch\x122\n" +
+	"\x05since\x18\x01 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05since\x122\n" +
+	"\x05until\x18\x02 \x01(\v2\x1c.fairfeed.puller.v1.TimelineR\x05until\x12%\n" +
+	"\x0eprevious_since\x18\x03 \x03(\x04R\rpreviousSince\"m\n" +
+	"\x0eListLogRequest\x12-\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\x06ranges\x12\x17\n" +
+	"\afrom_ts\x18\x02 \x01(\x04R\x06fromTs\x12\x13\n" +
+	"\x05to_ts\x18\x03 \x01(\x04R\x04toTs\"L\n" +
+	"\x0fListLogResponse\x129\n" +
+	"\tstretches\x18\x01 \x03(\v2\x1b.fairfeed.puller.v1.StretchR\tstretches\"\xc1\x01\n" +
+	"\x0eReadLogRequest\x125\n" +
+	"\astretch\x18\x01 \x01(\v2\x1b.fairfeed.puller.v1.StretchR\astretch\x12 \n" +
+	"\vestablished\x18\x02 \x01(\bR\vestablished\x12B\n" +
+	"\bpriority\x18\x03 \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"9\n" +
 	"\x11DictionaryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"\xf5\x01\n" +
@@ -1827,7 +2088,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"fromPuller\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18= \x01(\x06R\n" +
-	"dictionaryJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xc5\x04\n" +
+	"dictionaryJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\v\x10\f\"\xe2\x04\n" +
 	"\fReadResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x122\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1c.fairfeed.puller.v1.ProgressR\x05pages\x12\x1a\n" +
@@ -1847,7 +2108,8 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\n" +
 	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12;\n" +
 	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchanged\x12\x16\n" +
-	"\x06copies\x18G \x03(\x12R\x06copiesJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\x85\x03\n" +
+	"\x06copies\x18G \x03(\x12R\x06copies\x12\x1b\n" +
+	"\tcovers_ns\x18H \x01(\x03R\bcoversNsJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\x85\x03\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
@@ -1863,13 +2125,15 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vresolved_ts\x18\x10 \x01(\x04R\n" +
 	"resolvedTs\x12\x12\n" +
 	"\x04late\x18\x12 \x01(\bR\x04late\x12\x12\n" +
-	"\x04slow\x18\x11 \x01(\bR\x04slowJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\x89\x03\n" +
+	"\x04slow\x18\x11 \x01(\bR\x04slowJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xb0\x04\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12M\n" +
 	"\x04Read\x12\x1f.fairfeed.puller.v1.ReadRequest\x1a .fairfeed.puller.v1.ReadResponse(\x010\x01\x12C\n" +
 	"\x05Probe\x12\x17.fairfeed.puller.v1.Leg\x1a!.fairfeed.puller.v1.ProbeResponse\x12[\n" +
-	"\x0eReadDictionary\x12%.fairfeed.puller.v1.DictionaryRequest\x1a .fairfeed.puller.v1.ReadResponse0\x01B>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
+	"\x0eReadDictionary\x12%.fairfeed.puller.v1.DictionaryRequest\x1a .fairfeed.puller.v1.ReadResponse0\x01\x12R\n" +
+	"\aListLog\x12\".fairfeed.puller.v1.ListLogRequest\x1a#.fairfeed.puller.v1.ListLogResponse\x12Q\n" +
+	"\aReadLog\x12\".fairfeed.puller.v1.ReadLogRequest\x1a .fairfeed.puller.v1.ReadResponse0\x01B>Z<github.com/fairfeed/fairfeed/api/fairfeed/puller/v1;pullerv1b\x06proto3"
 
 var (
 	file_fairfeed_puller_v1_puller_proto_rawDescOnce sync.Once
@@ -1883,76 +2147,91 @@ func file_fairfeed_puller_v1_puller_proto_rawDescGZIP() []byte {
 	return file_fairfeed_puller_v1_puller_proto_rawDescData
 }
 
-var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fairfeed_puller_v1_puller_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fairfeed_puller_v1_puller_proto_goTypes = []any{
-	(*DictionaryRequest)(nil),    // 0: fairfeed.puller.v1.DictionaryRequest
-	(*Reader)(nil),               // 1: fairfeed.puller.v1.Reader
-	(*Plan)(nil),                 // 2: fairfeed.puller.v1.Plan
-	(*FormerPart)(nil),           // 3: fairfeed.puller.v1.FormerPart
-	(*GetLayoutRequest)(nil),     // 4: fairfeed.puller.v1.GetLayoutRequest
-	(*Layout)(nil),               // 5: fairfeed.puller.v1.Layout
-	(*Zone)(nil),                 // 6: fairfeed.puller.v1.Zone
-	(*Timeline)(nil),             // 7: fairfeed.puller.v1.Timeline
-	(*Leg)(nil),                  // 8: fairfeed.puller.v1.Leg
-	(*Selection)(nil),            // 9: fairfeed.puller.v1.Selection
-	(*Unchanged)(nil),            // 10: fairfeed.puller.v1.Unchanged
-	(*SchemaStep)(nil),           // 11: fairfeed.puller.v1.SchemaStep
-	(*Progress)(nil),             // 12: fairfeed.puller.v1.Progress
-	(*ReadRequest)(nil),          // 13: fairfeed.puller.v1.ReadRequest
-	(*ReadResponse)(nil),         // 14: fairfeed.puller.v1.ReadResponse
-	(*ProbeResponse)(nil),        // 15: fairfeed.puller.v1.ProbeResponse
-	nil,                          // 16: fairfeed.puller.v1.Unchanged.AlteredEntry
-	(*v1.KeyRange)(nil),          // 17: fairfeed.v1.KeyRange
-	(*v1.SubscribeResponse)(nil), // 18: fairfeed.v1.SubscribeResponse
-	(*v1.PartKeys)(nil),          // 19: fairfeed.v1.PartKeys
-	(*v1.Slice)(nil),             // 20: fairfeed.v1.Slice
-	(*v1.TableChange)(nil),       // 21: fairfeed.v1.TableChange
-	(*v1.Table)(nil),             // 22: fairfeed.v1.Table
-	(*v1.SubscribeRequest)(nil),  // 23: fairfeed.v1.SubscribeRequest
+	(*Stretch)(nil),                   // 0: fairfeed.puller.v1.Stretch
+	(*ListLogRequest)(nil),            // 1: fairfeed.puller.v1.ListLogRequest
+	(*ListLogResponse)(nil),           // 2: fairfeed.puller.v1.ListLogResponse
+	(*ReadLogRequest)(nil),            // 3: fairfeed.puller.v1.ReadLogRequest
+	(*DictionaryRequest)(nil),         // 4: fairfeed.puller.v1.DictionaryRequest
+	(*Reader)(nil),                    // 5: fairfeed.puller.v1.Reader
+	(*Plan)(nil),                      // 6: fairfeed.puller.v1.Plan
+	(*FormerPart)(nil),                // 7: fairfeed.puller.v1.FormerPart
+	(*GetLayoutRequest)(nil),          // 8: fairfeed.puller.v1.GetLayoutRequest
+	(*Layout)(nil),                    // 9: fairfeed.puller.v1.Layout
+	(*Zone)(nil),                      // 10: fairfeed.puller.v1.Zone
+	(*Timeline)(nil),                  // 11: fairfeed.puller.v1.Timeline
+	(*Leg)(nil),                       // 12: fairfeed.puller.v1.Leg
+	(*Selection)(nil),                 // 13: fairfeed.puller.v1.Selection
+	(*Unchanged)(nil),                 // 14: fairfeed.puller.v1.Unchanged
+	(*SchemaStep)(nil),                // 15: fairfeed.puller.v1.SchemaStep
+	(*Progress)(nil),                  // 16: fairfeed.puller.v1.Progress
+	(*ReadRequest)(nil),               // 17: fairfeed.puller.v1.ReadRequest
+	(*ReadResponse)(nil),              // 18: fairfeed.puller.v1.ReadResponse
+	(*ProbeResponse)(nil),             // 19: fairfeed.puller.v1.ProbeResponse
+	nil,                               // 20: fairfeed.puller.v1.Unchanged.AlteredEntry
+	(*v1.KeyRange)(nil),               // 21: fairfeed.v1.KeyRange
+	(v1.SubscriptionSpec_Priority)(0), // 22: fairfeed.v1.SubscriptionSpec.Priority
+	(*v1.SubscribeResponse)(nil),      // 23: fairfeed.v1.SubscribeResponse
+	(*v1.PartKeys)(nil),               // 24: fairfeed.v1.PartKeys
+	(*v1.Slice)(nil),                  // 25: fairfeed.v1.Slice
+	(*v1.TableChange)(nil),            // 26: fairfeed.v1.TableChange
+	(*v1.Table)(nil),                  // 27: fairfeed.v1.Table
+	(*v1.SubscribeRequest)(nil),       // 28: fairfeed.v1.SubscribeRequest
 }
 var file_fairfeed_puller_v1_puller_proto_depIdxs = []int32{
-	1,  // 0: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
-	17, // 1: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
-	17, // 2: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
-	5,  // 3: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
-	18, // 4: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
-	7,  // 5: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
-	19, // 6: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
-	19, // 7: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
-	3,  // 8: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
-	19, // 9: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
-	20, // 10: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
-	6,  // 11: fairfeed.puller.v1.Layout.zones:type_name -> fairfeed.puller.v1.Zone
-	1,  // 12: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
-	17, // 13: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
-	7,  // 14: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
-	9,  // 15: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
-	17, // 16: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
-	16, // 17: fairfeed.puller.v1.Unchanged.altered:type_name -> fairfeed.puller.v1.Unchanged.AlteredEntry
-	21, // 18: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
-	22, // 19: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
-	17, // 20: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
-	8,  // 21: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
-	17, // 22: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
-	12, // 23: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
-	7,  // 24: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
-	17, // 25: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
-	10, // 26: fairfeed.puller.v1.ReadResponse.unchanged:type_name -> fairfeed.puller.v1.Unchanged
-	23, // 27: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
-	4,  // 28: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
-	13, // 29: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
-	8,  // 30: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
-	0,  // 31: fairfeed.puller.v1.Puller.ReadDictionary:input_type -> fairfeed.puller.v1.DictionaryRequest
-	2,  // 32: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
-	5,  // 33: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
-	14, // 34: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
-	15, // 35: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
-	14, // 36: fairfeed.puller.v1.Puller.ReadDictionary:output_type -> fairfeed.puller.v1.ReadResponse
-	32, // [32:37] is the sub-list for method output_type
-	27, // [27:32] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 0: fairfeed.puller.v1.Stretch.since:type_name -> fairfeed.puller.v1.Timeline
+	11, // 1: fairfeed.puller.v1.Stretch.until:type_name -> fairfeed.puller.v1.Timeline
+	21, // 2: fairfeed.puller.v1.ListLogRequest.ranges:type_name -> fairfeed.v1.KeyRange
+	0,  // 3: fairfeed.puller.v1.ListLogResponse.stretches:type_name -> fairfeed.puller.v1.Stretch
+	0,  // 4: fairfeed.puller.v1.ReadLogRequest.stretch:type_name -> fairfeed.puller.v1.Stretch
+	22, // 5: fairfeed.puller.v1.ReadLogRequest.priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	5,  // 6: fairfeed.puller.v1.Plan.reader:type_name -> fairfeed.puller.v1.Reader
+	21, // 7: fairfeed.puller.v1.Plan.ranges:type_name -> fairfeed.v1.KeyRange
+	21, // 8: fairfeed.puller.v1.Plan.unscanned:type_name -> fairfeed.v1.KeyRange
+	9,  // 9: fairfeed.puller.v1.Plan.layout:type_name -> fairfeed.puller.v1.Layout
+	23, // 10: fairfeed.puller.v1.Plan.preface:type_name -> fairfeed.v1.SubscribeResponse
+	11, // 11: fairfeed.puller.v1.Plan.ahead:type_name -> fairfeed.puller.v1.Timeline
+	24, // 12: fairfeed.puller.v1.Plan.keys:type_name -> fairfeed.v1.PartKeys
+	24, // 13: fairfeed.puller.v1.Plan.table_keys:type_name -> fairfeed.v1.PartKeys
+	7,  // 14: fairfeed.puller.v1.Plan.former_parts:type_name -> fairfeed.puller.v1.FormerPart
+	24, // 15: fairfeed.puller.v1.FormerPart.keys:type_name -> fairfeed.v1.PartKeys
+	25, // 16: fairfeed.puller.v1.Layout.slices:type_name -> fairfeed.v1.Slice
+	10, // 17: fairfeed.puller.v1.Layout.zones:type_name -> fairfeed.puller.v1.Zone
+	5,  // 18: fairfeed.puller.v1.Leg.reader:type_name -> fairfeed.puller.v1.Reader
+	21, // 19: fairfeed.puller.v1.Leg.span:type_name -> fairfeed.v1.KeyRange
+	11, // 20: fairfeed.puller.v1.Leg.ahead:type_name -> fairfeed.puller.v1.Timeline
+	13, // 21: fairfeed.puller.v1.Leg.selection:type_name -> fairfeed.puller.v1.Selection
+	21, // 22: fairfeed.puller.v1.Leg.spans:type_name -> fairfeed.v1.KeyRange
+	20, // 23: fairfeed.puller.v1.Unchanged.altered:type_name -> fairfeed.puller.v1.Unchanged.AlteredEntry
+	26, // 24: fairfeed.puller.v1.SchemaStep.table:type_name -> fairfeed.v1.TableChange
+	27, // 25: fairfeed.puller.v1.SchemaStep.unchanged:type_name -> fairfeed.v1.Table
+	21, // 26: fairfeed.puller.v1.Progress.range:type_name -> fairfeed.v1.KeyRange
+	12, // 27: fairfeed.puller.v1.ReadRequest.leg:type_name -> fairfeed.puller.v1.Leg
+	21, // 28: fairfeed.puller.v1.ReadRequest.unscanned:type_name -> fairfeed.v1.KeyRange
+	16, // 29: fairfeed.puller.v1.ReadResponse.pages:type_name -> fairfeed.puller.v1.Progress
+	11, // 30: fairfeed.puller.v1.ReadResponse.ahead:type_name -> fairfeed.puller.v1.Timeline
+	21, // 31: fairfeed.puller.v1.ReadResponse.replays:type_name -> fairfeed.v1.KeyRange
+	14, // 32: fairfeed.puller.v1.ReadResponse.unchanged:type_name -> fairfeed.puller.v1.Unchanged
+	28, // 33: fairfeed.puller.v1.Puller.Open:input_type -> fairfeed.v1.SubscribeRequest
+	8,  // 34: fairfeed.puller.v1.Puller.GetLayout:input_type -> fairfeed.puller.v1.GetLayoutRequest
+	17, // 35: fairfeed.puller.v1.Puller.Read:input_type -> fairfeed.puller.v1.ReadRequest
+	12, // 36: fairfeed.puller.v1.Puller.Probe:input_type -> fairfeed.puller.v1.Leg
+	4,  // 37: fairfeed.puller.v1.Puller.ReadDictionary:input_type -> fairfeed.puller.v1.DictionaryRequest
+	1,  // 38: fairfeed.puller.v1.Puller.ListLog:input_type -> fairfeed.puller.v1.ListLogRequest
+	3,  // 39: fairfeed.puller.v1.Puller.ReadLog:input_type -> fairfeed.puller.v1.ReadLogRequest
+	6,  // 40: fairfeed.puller.v1.Puller.Open:output_type -> fairfeed.puller.v1.Plan
+	9,  // 41: fairfeed.puller.v1.Puller.GetLayout:output_type -> fairfeed.puller.v1.Layout
+	18, // 42: fairfeed.puller.v1.Puller.Read:output_type -> fairfeed.puller.v1.ReadResponse
+	19, // 43: fairfeed.puller.v1.Puller.Probe:output_type -> fairfeed.puller.v1.ProbeResponse
+	18, // 44: fairfeed.puller.v1.Puller.ReadDictionary:output_type -> fairfeed.puller.v1.ReadResponse
+	2,  // 45: fairfeed.puller.v1.Puller.ListLog:output_type -> fairfeed.puller.v1.ListLogResponse
+	18, // 46: fairfeed.puller.v1.Puller.ReadLog:output_type -> fairfeed.puller.v1.ReadResponse
+	40, // [40:47] is the sub-list for method output_type
+	33, // [33:40] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_puller_v1_puller_proto_init() }
@@ -1960,8 +2239,8 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 	if File_fairfeed_puller_v1_puller_proto != nil {
 		return
 	}
-	file_fairfeed_puller_v1_puller_proto_msgTypes[2].OneofWrappers = []any{}
-	file_fairfeed_puller_v1_puller_proto_msgTypes[11].OneofWrappers = []any{
+	file_fairfeed_puller_v1_puller_proto_msgTypes[6].OneofWrappers = []any{}
+	file_fairfeed_puller_v1_puller_proto_msgTypes[15].OneofWrappers = []any{
 		(*SchemaStep_Table)(nil),
 		(*SchemaStep_Shown)(nil),
 		(*SchemaStep_Hidden)(nil),
@@ -1978,7 +2257,7 @@ func file_fairfeed_puller_v1_puller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_puller_v1_puller_proto_rawDesc), len(file_fairfeed_puller_v1_puller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,8 @@ const (
 	Puller_Read_FullMethodName           = "/fairfeed.puller.v1.Puller/Read"
 	Puller_Probe_FullMethodName          = "/fairfeed.puller.v1.Puller/Probe"
 	Puller_ReadDictionary_FullMethodName = "/fairfeed.puller.v1.Puller/ReadDictionary"
+	Puller_ListLog_FullMethodName        = "/fairfeed.puller.v1.Puller/ListLog"
+	Puller_ReadLog_FullMethodName        = "/fairfeed.puller.v1.Puller/ReadLog"
 )
 
 // PullerClient is the client API for Puller service.
@@ -46,6 +48,11 @@ type PullerClient interface {
 	Probe(ctx context.Context, in *Leg, opts ...grpc.CallOption) (*ProbeResponse, error)
 	// Between pullers: sends the live changes of the legs that name this dictionary, each once. The first message is empty.
 	ReadDictionary(ctx context.Context, in *DictionaryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
+	// Between pullers: says which changes of some keys this one's log has with no gap.
+	ListLog(ctx context.Context, in *ListLogRequest, opts ...grpc.CallOption) (*ListLogResponse, error)
+	// Between pullers: sends the changes of a stretch in the order of the log, or fails unless it has them all.
+	// A resolved_ts holds for each key up to its until, and the last is the highest of those.
+	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
 }
 
 type pullerClient struct {
@@ -118,6 +125,35 @@ func (c *pullerClient) ReadDictionary(ctx context.Context, in *DictionaryRequest
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Puller_ReadDictionaryClient = grpc.ServerStreamingClient[ReadResponse]
 
+func (c *pullerClient) ListLog(ctx context.Context, in *ListLogRequest, opts ...grpc.CallOption) (*ListLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListLogResponse)
+	err := c.cc.Invoke(ctx, Puller_ListLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *pullerClient) ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Puller_ServiceDesc.Streams[2], Puller_ReadLog_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadLogRequest, ReadResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Puller_ReadLogClient = grpc.ServerStreamingClient[ReadResponse]
+
 // PullerServer is the server API for Puller service.
 // All implementations must embed UnimplementedPullerServer
 // for forward compatibility.
@@ -134,6 +170,11 @@ type PullerServer interface {
 	Probe(context.Context, *Leg) (*ProbeResponse, error)
 	// Between pullers: sends the live changes of the legs that name this dictionary, each once. The first message is empty.
 	ReadDictionary(*DictionaryRequest, grpc.ServerStreamingServer[ReadResponse]) error
+	// Between pullers: says which changes of some keys this one's log has with no gap.
+	ListLog(context.Context, *ListLogRequest) (*ListLogResponse, error)
+	// Between pullers: sends the changes of a stretch in the order of the log, or fails unless it has them all.
+	// A resolved_ts holds for each key up to its until, and the last is the highest of those.
+	ReadLog(*ReadLogRequest, grpc.ServerStreamingServer[ReadResponse]) error
 	mustEmbedUnimplementedPullerServer()
 }
 
@@ -158,6 +199,12 @@ func (UnimplementedPullerServer) Probe(context.Context, *Leg) (*ProbeResponse, e
 }
 func (UnimplementedPullerServer) ReadDictionary(*DictionaryRequest, grpc.ServerStreamingServer[ReadResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadDictionary not implemented")
+}
+func (UnimplementedPullerServer) ListLog(context.Context, *ListLogRequest) (*ListLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListLog not implemented")
+}
+func (UnimplementedPullerServer) ReadLog(*ReadLogRequest, grpc.ServerStreamingServer[ReadResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadLog not implemented")
 }
 func (UnimplementedPullerServer) mustEmbedUnimplementedPullerServer() {}
 func (UnimplementedPullerServer) testEmbeddedByValue()                {}
@@ -252,6 +299,35 @@ func _Puller_ReadDictionary_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Puller_ReadDictionaryServer = grpc.ServerStreamingServer[ReadResponse]
 
+func _Puller_ListLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PullerServer).ListLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Puller_ListLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PullerServer).ListLog(ctx, req.(*ListLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Puller_ReadLog_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadLogRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PullerServer).ReadLog(m, &grpc.GenericServerStream[ReadLogRequest, ReadResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Puller_ReadLogServer = grpc.ServerStreamingServer[ReadResponse]
+
 // Puller_ServiceDesc is the grpc.ServiceDesc for Puller service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -271,6 +347,10 @@ var Puller_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Probe",
 			Handler:    _Puller_Probe_Handler,
 		},
+		{
+			MethodName: "ListLog",
+			Handler:    _Puller_ListLog_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -282,6 +362,11 @@ var Puller_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ReadDictionary",
 			Handler:       _Puller_ReadDictionary_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadLog",
+			Handler:       _Puller_ReadLog_Handler,
 			ServerStreams: true,
 		},
 	},

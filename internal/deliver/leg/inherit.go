@@ -1,0 +1,129 @@
+package leg
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
+)
+
+// maxJoinSteps bounds those of an annex's end. A second copy begins each shard at a time of its own.
+const maxJoinSteps = 64
+
+// Inherit plans copies of what peers' logs have of one slice, from needs up to where this puller's log begins. The caller must run each.
+// Probes count on them at once, since legs read at the peer meanwhile. settled is false if another try may find more.
+func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []func(context.Context) error, settled bool) {
+	log, set := s.config.Log, needs.Reached(1)
+	floor, from := log.FloorOf(set), needs.Min(set)
+	defer log.Pin(set, floor).Close()
+	start := s.config.Feed.Given(set, from, 0).Stretches[0].Since.Join(keys.Timeline{{Range: set.Span(), TS: floor}})
+	// lower moves start back over a stretch. Keys that lack nothing leave it, as do those that are not followed.
+	lower := func(over changelog.Stretch) {
+		start = start.Earliest(over.Since).Combine(needs, func(begins, needed uint64) uint64 {
+			if needed == 0 || begins <= needed || begins == math.MaxUint64 {
+				return 0
+			}
+			return begins
+		})
+	}
+	lower(changelog.Stretch{})
+	start = coarsen(start)
+	joins := start.Max()
+	// extend goes back through holdings for as long as one leads up to start.
+	extend := func(holdings []holding, take func(holding)) {
+		for i := 0; i < len(holdings); i++ {
+			h := holdings[i]
+			if h.Stretch = h.Above(needs).Before(start); len(h.Until) > 0 {
+				take(h)
+				lower(h.Stretch)
+				i = -1
+			}
+		}
+	}
+	var holdings []holding
+	for _, stretch := range log.Annexed(set) {
+		holdings = append(holdings, holding{s.config.Self, stretch})
+	}
+	if extend(holdings, func(holding) {}); len(start) == 0 {
+		return nil, true
+	}
+	settled = s.askPeers(ctx, s.peers(), start.Reached(1), from, start.Max(), func(some []holding) bool {
+		holdings = append(holdings, some...)
+		return true
+	})
+	extend(holdings, func(h holding) {
+		if h.puller == s.config.Self {
+			return
+		}
+		if annex := log.NewAnnex(h.Stretch, joins); annex != nil {
+			copies = append(copies, func(ctx context.Context) error { return s.copyLog(ctx, h, annex) })
+		}
+	})
+	// A peer that has older changes may have yet to resolve as far as this log's start.
+	return copies, settled && !slices.ContainsFunc(holdings, func(h holding) bool {
+		h.Until = start.Only(h.Keys())
+		return len(h.Above(needs).Until) > 0
+	})
+}
+
+// coarsen gives neighbouring steps their highest timestamp.
+func coarsen(fine keys.Timeline) (coarse keys.Timeline) {
+	for neighbours := range slices.Chunk(fine, len(fine)/maxJoinSteps+1) {
+		highest := neighbours.Max()
+		for _, step := range neighbours {
+			coarse.Add(step.Range, highest)
+		}
+	}
+	return coarse
+}
+
+// copyLog goes at the pace of a newcomer's backlog, at both pullers.
+func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex) error {
+	began, bytes := time.Now(), 0
+	t := turn{lane: queue.BySize(queue.Page, s.config.Feed.Count(h.Keys()).Total), rank: h.Start()}
+	err := s.readPeersLog(ctx, h, new(pullerv1.ReadLogRequest), t, false, func(message *pullerv1.ReadResponse) error {
+		bytes += len(message.Changes)
+		return annex.Add(message.Changes, message.ResolvedTs, time.Duration(message.CoversNs))
+	})
+	if err != nil {
+		annex.Abandon()
+	} else {
+		annex.Finish()
+	}
+	if covers := tso.Sub(h.Until.Max(), h.Start()); covers > maxStride {
+		s.config.Logger.Info("copied a slice's log", "from", h.puller, "keys", h.Keys().Span(), "covers", covers, "bytes", bytes, "took", time.Since(began), "error", err)
+	}
+	return err
+}
+
+// Reserve makes the changes of set above ts the last that a full disk drops, for a few seconds, unless the store must send them anyway.
+func (s *Service) Reserve(sub *catalog.Subscription, set keys.Set, ts uint64) {
+	if missing, _ := s.unlogged(set, sub, keys.Progress{TS: ts}); len(set.Subtract(missing)) > 0 {
+		s.config.Log.Reserve(set.Span(), ts)
+	}
+}
+
+// unlogged is missing, less the keys that the log's annexes bring as far as the log.
+func (s *Service) unlogged(set keys.Set, sub *catalog.Subscription, progress keys.Progress) (missing keys.Set, upTo uint64) {
+	if missing, upTo = s.missing(set, sub, progress); len(missing) == 0 {
+		return nil, 0
+	}
+	lacking := missing.Subtract(distrusted(missing, sub, progress))
+	annexed := s.config.Log.Annexed(lacking)
+	if len(annexed) == 0 {
+		return missing, upTo
+	}
+	for i := 0; i < len(annexed); i++ {
+		if until := annexed[i].After(progress.Within(lacking.Span()), NeededPrevious(sub)).Until; len(until) > 0 {
+			progress, i = progress.Advance(0, until), -1
+		}
+	}
+	return s.missing(set, sub, progress)
+}

@@ -1,0 +1,120 @@
+package puller
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/base/wait"
+	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/control/cluster"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+)
+
+// After each change of the cluster, an owner looks for its slices' logs until it has all that there is, or for maxInheritTries.
+const inheritPoll, inheritRetry, maxInheritTries = 100 * time.Millisecond, time.Second, 10
+
+// followed is a view, and the subscriptions' outlines, for which the feed has been told what to follow.
+type followed struct {
+	view *cluster.View
+	subs []*catalog.Subscription
+}
+
+// inheritLogs copies what other pullers' logs have of the slices that this one owns, and a subscription still needs.
+// So a slice's log goes with the slice, and no hand-over need wait for a reader that is behind.
+func (p *Puller) inheritLogs(ctx context.Context) {
+	var (
+		copying sync.WaitGroup
+		running atomic.Int32
+		failed  atomic.Bool
+		view    *cluster.View
+		settled bool
+		tries   int
+		tried   time.Time
+	)
+	defer copying.Wait()
+	for wait.Sleep(ctx, inheritPoll) {
+		f := p.followed.Load()
+		if f == nil {
+			continue
+		}
+		idle := running.Load() == 0 // A copy that fails says so before it ends.
+		if settled = !failed.Swap(false) && settled; f.view != view {
+			view, settled, tries, tried = f.view, false, 0, time.Time{}
+		}
+		if settled || tries == maxInheritTries {
+			if idle {
+				p.inherited.Store(view.Layout.Version)
+			}
+			continue
+		}
+		if time.Since(tried) < inheritRetry {
+			continue
+		}
+		var planning sync.WaitGroup
+		for _, needs := range p.needs(f) {
+			planning.Go(func() {
+				copies, all := p.legs.Inherit(ctx, needs)
+				failed.CompareAndSwap(false, !all)
+				for _, copyLog := range copies {
+					running.Add(1)
+					copying.Go(func() {
+						failed.CompareAndSwap(false, copyLog(ctx) != nil)
+						running.Add(-1)
+					})
+				}
+			})
+		}
+		planning.Wait()
+		settled, tries, tried = true, tries+1, time.Now()
+	}
+}
+
+// needs returns, for each slice that the puller owns, the earliest acknowledged position of each subscribed key.
+func (p *Puller) needs(f *followed) (bySlice []keys.Timeline) {
+	var positions []keys.Timeline
+	p.eachPart(f, func(_ *catalog.Subscription, set keys.Set, at catalog.PartProgress) {
+		positions = append(positions, keys.Timeline{{Range: keys.Everything, TS: at.TS}}.Only(set))
+	})
+	all := keys.Earliest(positions)
+	for _, slice := range f.view.Layout.Slices {
+		if needs := all.Clip(keys.FromProto(slice.Range)); slice.Pullers[0] == p.config.Advertise && len(needs) > 0 {
+			bySlice = append(bySlice, needs)
+		}
+	}
+	return bySlice
+}
+
+func (p *Puller) eachPart(f *followed, visit func(*catalog.Subscription, keys.Set, catalog.PartProgress)) {
+	for _, sub := range f.subs {
+		if len(sub.Parts) == 0 { // It stands for TiDB's definitions.
+			continue
+		}
+		for i, at := range p.catalog.Progress(sub) {
+			visit(sub, sub.Ranges.Clip(sub.Parts[i].Ranges.Span()), at)
+		}
+	}
+}
+
+// reserveLog has a full disk keep to the last what unfinished snapshots will need. One copy is enough: the owner's, or else its heir's.
+func (p *Puller) reserveLog(f *followed) {
+	present := func(puller string) bool { return puller == p.config.Advertise || !p.health.Of(puller).Gone }
+	p.eachPart(f, func(sub *catalog.Subscription, set keys.Set, at catalog.PartProgress) {
+		if len(at.Owed) == 0 {
+			return
+		}
+		for _, slice := range f.view.Layout.Slices {
+			keeper := slices.IndexFunc(slice.Pullers, present)
+			if within := set.Clip(keys.FromProto(slice.Range)); keeper >= 0 && slice.Pullers[keeper] == p.config.Advertise && len(within) > 0 {
+				p.legs.Reserve(sub, within, at.TS)
+			}
+		}
+	})
+}
+
+// lenders returns the pullers whose logs are worth asking for.
+func (p *Puller) lenders() []string {
+	return slices.DeleteFunc(p.otherPullers(), func(puller string) bool { return p.health.Of(puller).Gone })
+}
