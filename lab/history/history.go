@@ -70,6 +70,8 @@ type Report struct {
 	Gaps map[string]int
 	// SharedPages counts, likewise, those that a snapshot took from another's read.
 	SharedPages int
+	// BorrowedBytes counts, likewise, the changes that one puller read from another's log.
+	BorrowedBytes int
 	// Fresh says whether every consumer's lag fell under 5 s after the last fault, and FreshAfter how soon.
 	Fresh      bool
 	FreshAfter time.Duration
@@ -98,6 +100,8 @@ func (o Options) setting() rig.Config {
 	config.PullerFlags = []string{"--scan-cap=4"}
 	if o.hasSmallPullers() {
 		config.PullerFlags = []string{"--scan-cap=2", "--memory-limit=128MiB", "--disk-limit=16MiB"}
+	} else if o.Extras.Has(extras.Logs) {
+		config.PullerFlags = append(config.PullerFlags, "--memory-limit=128MiB", "--disk-limit=256MiB")
 	}
 	if o.HotStandby {
 		config.PullerFlags = append(config.PullerFlags, "--hot-standby")
@@ -213,6 +217,9 @@ func (r *run) disturb(ctx, faults context.Context, fleet *consumers.Fleet) {
 	if r.Extras.Has(extras.Overload) {
 		disturbing.Go(func() { r.rig.Overload(ctx, faults, r.note) })
 	}
+	if r.Extras.Has(extras.Logs) {
+		disturbing.Go(func() { r.rig.DisturbLogs(ctx, faults, r.note) })
+	}
 	r.rig.Disturb(ctx, faults, r.FaultGap, r.note)
 	disturbing.Wait()
 }
@@ -324,13 +331,16 @@ func (r *run) startTiDB(ctx, faults context.Context) (stop func() error) {
 }
 
 func (r *run) countMetrics(ctx context.Context) {
-	const gaps, sharedPages = "fairfeed_log_gaps_total", "fairfeed_snapshot_shared_pages_total"
+	const gaps, sharedPages, borrowed = "fairfeed_log_gaps_total", "fairfeed_snapshot_shared_pages_total", "fairfeed_log_borrowed_bytes_total"
 	r.report.Gaps = map[string]int{}
-	for series, count := range r.rig.Count(ctx, gaps, sharedPages) {
-		if series.Name == gaps {
+	for series, count := range r.rig.Count(ctx, gaps, sharedPages, borrowed) {
+		switch series.Name {
+		case gaps:
 			r.report.Gaps[series.Label] = count
-		} else {
+		case sharedPages:
 			r.report.SharedPages = count
+		case borrowed:
+			r.report.BorrowedBytes = count
 		}
 	}
 }

@@ -1,9 +1,12 @@
 package judge
 
 import (
+	"fmt"
+
 	"github.com/fairfeed/fairfeed/lab/check"
 	"github.com/fairfeed/fairfeed/lab/report"
 	"github.com/fairfeed/fairfeed/lab/scenario"
+	"github.com/fairfeed/fairfeed/lab/store/control"
 )
 
 // amplificationFigures sets the bytes that were moved against those that were needed.
@@ -41,6 +44,11 @@ func (j *judge) storePasses(c scenario.Check) report.Check {
 	return worst(traces, c.Under, under, "times the largest snapshot was read in pages", func(t *Trace) finding {
 		return finding{value: float64(j.Store.PageBytes) / largest, absent: largest == 0 || sizes[t.Serial] < largest}
 	})
+}
+
+func (j *judge) historyReads(c scenario.Check) report.Check {
+	reads := float64(j.Store.HistoryReads)
+	return report.Check{Value: reads, Bound: c.Under, Passed: reads < c.Under, Detail: fmt.Sprintf("catch-ups from over %v back", control.HistoryAge)}
 }
 
 // distinctBytes returns the size of a consumer's keys and values, less the share that came again.

@@ -24,6 +24,7 @@ func (j *judge) figures() map[string]float64 {
 		"store_catchup_bytes": float64(j.Store.CatchupBytes),
 		"largest_page_bytes":  float64(j.Store.LargestPageBytes),
 		"congested_shards":    float64(j.Store.Congested),
+		"history_reads":       float64(j.Store.HistoryReads),
 		"feeds_opened":        float64(j.Store.Feeds),
 		"fresh_lock_scans":    float64(j.Store.FreshLockScans),
 		"status_checks":       float64(j.Store.StatusChecks),

@@ -40,6 +40,7 @@ var rules = map[string]func(*judge, scenario.Check) report.Check{
 	"retry_rate":         (*judge).retryRate,
 	"store_passes":       (*judge).storePasses,
 	"rescan_share":       (*judge).rescanShare,
+	"history_reads":      (*judge).historyReads,
 	"gc_hold":            (*judge).gcHold,
 	"spread":             (*judge).spread,
 	"released":           (*judge).released,

@@ -185,6 +185,7 @@ var checkFields = map[string]fields{
 	"retry_rate":         {"per_shard_per_s", ""},
 	"rescan_share":       {"max_share", "subs"},
 	"store_passes":       {"under", "subs"},
+	"history_reads":      {"under", ""},
 	"gc_hold":            {"under_s", ""},
 	"spread":             {"max_share", "subs"},
 	"released":           {"", "window_s"},

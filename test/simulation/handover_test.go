@@ -235,7 +235,7 @@ func TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas(t *testing.T) {
 // shards split, merge and move and locks stay open. Readers open far behind at any of them, and must get every change in order.
 func TestLogsThatAreLent(t *testing.T) {
 	names := []string{"a", "b", "c"}
-	for seed := range *seeds {
+	for seed := range *seeds / 3 { // Each writes many files.
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -277,7 +277,7 @@ func (f *fleet) disturb(name string, past uint64) {
 		m.log.Keep(tso.Add(past, 20*time.Second))
 	case n < 50:
 		delay := f.upTo(8 * time.Second)
-		m.beforeSend.Store(new(func(ctx context.Context) error { wait.Sleep(ctx, delay); return nil }))
+		m.beforeSend.Store(new(func(ctx context.Context) error { wait.Sleep(ctx, delay); return ctx.Err() }))
 	case n < 60:
 		m.beforeSend.Store(nil)
 	}

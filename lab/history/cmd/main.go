@@ -125,7 +125,7 @@ func check(ctx context.Context, o history.Options, keep bool) (summary string, e
 	if c := report.Counts; c.RowChanges > 0 {
 		summary += fmt.Sprintf(", %d typed rows, %d schema changes", c.TypedRows, c.SchemaChanges)
 	}
-	summary += fmt.Sprintf(", %d shared pages", report.SharedPages)
+	summary += fmt.Sprintf(", %d shared pages, %d KiB borrowed", report.SharedPages, report.BorrowedBytes>>10)
 	if len(report.Played) > 0 {
 		summary += "; played: " + tally(report.Played, ", ")
 	}
@@ -161,6 +161,7 @@ func describe(r *history.Report) string {
 	line("written", "%d transactions committed, %d not; %d changes", c.Committed, c.Aborted, c.Changes)
 	line("read", "%d rows, %d of them from snapshots (%d rolling); %d watermarks, %d bank totals", c.Rows, c.SnapshotRows, c.RollingRows, c.Watermarks, c.BankTotals)
 	line("shared", "%d pages of snapshots", r.SharedPages)
+	line("borrowed", "%d KiB from other pullers' logs", r.BorrowedBytes>>10)
 	line("sinks", "%d rows in %d epochs, %d clears, %d deliveries out of turn; %d reads of whole tables, %d bank totals", c.SinkRows, c.SinkEpochs, c.SinkClears, c.OutOfTurn, c.TableReads, c.TableTotals)
 	line("tables", "%d rows written; %d read, %d of them from snapshots; %d schema changes read, %d copies compared", c.RowChanges, c.TypedRows, c.TypedSnapshotRows, c.SchemaChanges, c.TypedCopies)
 	line("streams", "%d in %d generations (%d imported); %d changes in place, %d acknowledgements, %d rewinds, %d invalid calls, history gone %d times", c.Streams, c.Generations, c.Imports, c.Edits, c.Acks, c.Rewinds, c.Trials, c.HistoryGone)

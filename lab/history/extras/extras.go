@@ -38,18 +38,19 @@ const (
 	Behind      Name = "behind"
 	Slow        Name = "slow"
 	Overload    Name = "overload"
+	Logs        Name = "logs"
 )
 
 // Set is some extras. It is a flag.Value.
 type Set []Name
 
-// All returns the extras that "all" stands for. It lacks Behind, Slow and Overload, so that the seeds on record play as they did.
+// All returns the extras that "all" stands for. It lacks Behind, Slow, Overload and Logs, so that the seeds on record play as they did.
 func All() Set {
 	return Set{RKeys, Takeovers, Imports, Positions, Merges, Pipelined, Pessimistic, Rolling, Flapping, Edits, Batches, Sinks, Postgres, Gateway, HTTP, Backups, Moves, Skips, Restores, Etcd, Tables, Sharing}
 }
 
 // Known returns every extra.
-func Known() Set { return append(All(), Behind, Slow, Overload) }
+func Known() Set { return append(All(), Behind, Slow, Overload, Logs) }
 
 // Default leaves out the extras that cost most.
 func Default() Set {

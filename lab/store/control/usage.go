@@ -1,6 +1,10 @@
 package control
 
-import "github.com/pingcap/kvproto/pkg/kvrpcpb"
+import (
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
 
 // Usage is the work that pullers have had nodes do. It leaves out the first
 // endpoint, where the lab's own clients are.
@@ -27,6 +31,8 @@ type Usage struct {
 	DeletedRowsWalked int64
 	// WalkedBytes is what catch-ups read without sending it, because their checkpoints were old.
 	WalkedBytes int64
+	// HistoryReads counts the pullers' catch-ups that began over HistoryAge back.
+	HistoryReads int64
 	// FailedSends counts the shards whose other registrations were ended by a write for a broken stream.
 	FailedSends int64
 	// ToPullers is by puller. It ends with the last that was sent anything.
@@ -36,6 +42,9 @@ type Usage struct {
 	// Rows is the messages with live rows or errors.
 	Rows, Resolved, Catchups, Pages Messages
 }
+
+// HistoryAge is longer than a registration waits in a cold start.
+const HistoryAge = 20 * time.Second
 
 // Sent is the encoded bytes of the feeds' messages and the pages that went to a puller, before any compression.
 // The crossing bytes are the part that came from nodes in other zones.
@@ -76,6 +85,7 @@ func (u *Usage) Add(other Usage) {
 	u.DelayedReads += other.DelayedReads
 	u.DeletedRowsWalked += other.DeletedRowsWalked
 	u.WalkedBytes += other.WalkedBytes
+	u.HistoryReads += other.HistoryReads
 	u.FailedSends += other.FailedSends
 	u.Rows.add(other.Rows)
 	u.Resolved.add(other.Resolved)

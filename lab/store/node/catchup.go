@@ -6,6 +6,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
 
+	"github.com/fairfeed/fairfeed/lab/store/control"
 	"github.com/fairfeed/fairfeed/lab/store/internal/link"
 	"github.com/fairfeed/fairfeed/lab/workload"
 )
@@ -16,6 +17,9 @@ import (
 func (n *node) startCatchUpLocked(reg *registration, keys keyRange) {
 	n.noteLocked(link.Served, reg.shard, reg.stream.endpoint)
 	n.wakeLocked(reg.shard, reg.stream.endpoint)
+	if reg.stream.endpoint > 0 && reg.checkpoint+workload.Ticks(control.HistoryAge) < n.frontier {
+		n.recorder.Usage.HistoryReads++
+	}
 	c := reg.stream.idleScan()
 	c.snapshot = n.snapshotLocked(reg.shard)
 	n.pinLocked(reg.shard, &c.snapshot, keys)
