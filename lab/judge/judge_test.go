@@ -119,6 +119,7 @@ func TestEveryCheckPassesAHealthyRunAndFailsABrokenOne(t *testing.T) {
 		"released, window_s: [10, 12]":               fillSlots,
 		"gc_hold, under_s: 4":                        func(e *Evidence) { e.Store.Load[50].OldestHold = zero },
 		"store_passes, subs: [new], under: 1.1":      func(e *Evidence) { e.Store.PageBytes = 1200 },
+		"history_reads, under: 1":                    func(e *Evidence) { e.Store.HistoryReads = 1 },
 		"task_wait, under_s: 22": func(e *Evidence) {
 			added := workload.Span{Lo: 100, Hi: 101}
 			e.Traces[0].Terms, e.Store.OpenWaits = []Term{{added, 10, 40}}, []control.Wait{{Span: added, Since: zero}}
