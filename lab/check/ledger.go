@@ -75,12 +75,16 @@ type ledger struct {
 }
 
 func newLedger(keys keySet, config *Config, tally *Tally) *ledger {
-	marks := make([]mark, keys.len())
-	proc.AdviseHugePages(marks)
 	return &ledger{
-		keys: keys, config: config, tally: tally, marks: marks,
+		keys: keys, config: config, tally: tally, marks: newMarks(keys.len()),
 		gaps: map[uint32]uint64{}, owed: map[uint32]bool{}, floor: config.StartTS,
 	}
+}
+
+func newMarks(keys uint32) []mark {
+	marks := make([]mark, keys)
+	proc.AdviseHugePages(marks)
+	return marks
 }
 
 func (l *ledger) violate(slot uint32, ts uint64, format string, args ...any) {
@@ -92,7 +96,7 @@ func (l *ledger) violate(slot uint32, ts uint64, format string, args ...any) {
 //go:noinline
 func (l *ledger) prefetch(deliveries []delivery) (junk mark) {
 	for i := range deliveries {
-		junk += l.marks[deliveries[i].slot]
+		junk += l.marks[deliveries[i].slot] + l.forgottenOf(deliveries[i].slot)
 	}
 	return junk
 }
@@ -187,7 +191,7 @@ func (l *ledger) forgottenOf(slot uint32) mark {
 // takeBack lowers a mark.
 func (l *ledger) takeBack(slot uint32, to mark) {
 	if l.forgotten == nil {
-		l.forgotten = make([]mark, len(l.marks))
+		l.forgotten = newMarks(uint32(len(l.marks)))
 	}
 	if l.watermarked && to == 0 {
 		l.owed[slot] = true

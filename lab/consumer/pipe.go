@@ -6,6 +6,8 @@ import (
 	"encoding/gob"
 	"io"
 	"iter"
+	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 
@@ -69,14 +71,23 @@ func newEventReader(pipe io.Reader) eventReader {
 	return eventReader{buffered, gob.NewDecoder(buffered)}
 }
 
+// spareChanges holds buffers that are likely to be in the processor's cache still.
+var spareChanges = sync.Pool{New: func() any { return new([]byte) }}
+
+// read returns an event whose changes can be walked only once.
 func (r eventReader) read() (m relayed, e event, err error) {
 	if err := r.events.Decode(&m); err != nil {
 		return m, e, err
 	}
-	data := make([]byte, m.ChangeBytes)
-	_, err = io.ReadFull(r.pipe, data)
+	if m.ChangeBytes == 0 {
+		return m, event{m.Event, func(func(client.Change) bool) {}, m.Keys}, nil
+	}
+	data := spareChanges.Get().(*[]byte)
+	*data = slices.Grow((*data)[:0], m.ChangeBytes)[:m.ChangeBytes]
+	_, err = io.ReadFull(r.pipe, *data)
 	return m, event{m.Event, func(yield func(client.Change) bool) {
-		for le, rest := binary.LittleEndian, data; len(rest) > 0; {
+		defer spareChanges.Put(data)
+		for le, rest := binary.LittleEndian, *data; len(rest) > 0; {
 			valueAt := changeHeadBytes + le.Uint32(rest[20:])
 			end := valueAt + le.Uint32(rest[24:])
 			c := client.Change{

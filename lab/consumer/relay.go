@@ -39,11 +39,10 @@ func openRelay(ctx context.Context, t target, cmd *exec.Cmd, confinements []proc
 	if err != nil {
 		return nil, err
 	}
-	out, childOut, err := os.Pipe()
+	out, childOut, err := socketPipe()
 	if err != nil {
 		return nil, errors.Join(err, childIn.Close(), in.Close())
 	}
-	_, _ = unix.FcntlInt(childOut.Fd(), unix.F_SETPIPE_SZ, pipeBytes) // a small pipe only costs speed
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = childIn, childOut, os.Stderr
 	process, err := proc.Start(cmd, confinements...)
 	if err := errors.Join(err, childIn.Close(), childOut.Close()); err != nil {
@@ -56,6 +55,16 @@ func openRelay(ctx context.Context, t target, cmd *exec.Cmd, confinements []proc
 		return nil, err
 	}
 	return r, nil
+}
+
+// socketPipe is os.Pipe at half the cost for large writes, since a pipe allocates each page by itself.
+func socketPipe() (r, w *os.File, _ error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	_ = unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUF, pipeBytes/2) // The kernel doubles it. A small one only costs speed.
+	return os.NewFile(uintptr(ends[0]), "events"), os.NewFile(uintptr(ends[1]), "events"), nil
 }
 
 func (r *relay) next() (event, error) {
