@@ -142,6 +142,9 @@ func Cut(encoded []byte, maxChanges, maxBytes int) (head, rest []byte, changes i
 
 const warmBytes, cacheLineBytes = 32 << 10, 64
 
+// smallChangeBytes is the size up to which a walk touches so many of the lines that it pays to warm them all.
+const smallChangeBytes = 8 * cacheLineBytes
+
 // Warm brings b into the processor's cache, many lines at once. A walk from change to change would wait for each in turn.
 //
 //go:noinline
@@ -172,7 +175,11 @@ func Filter(encoded []byte, keep func(*Change) bool) []byte {
 	var kept []byte
 	var c Change
 	run, at := 0, 0 // encoded[run:at] is kept as it is
-	for n := Next(encoded, &c); n > 0; n = Next(encoded[at:], &c) {
+	for n, warm := Next(encoded, &c), 0; n > 0; n = Next(encoded[at:], &c) {
+		if at >= warm && n <= smallChangeBytes {
+			warm = min(at+warmBytes, len(encoded))
+			Warm(encoded[at:warm])
+		}
 		previous, empty := len(c.PreviousValue), c.PreviousEmpty
 		if wanted := keep(&c); !wanted || len(c.PreviousValue) != previous || c.PreviousEmpty != empty {
 			if kept == nil && (wanted || at > run) {

@@ -37,6 +37,8 @@ type Buffer struct {
 	text   []byte
 	// stored marks the columns that a row of format 1 has had so far.
 	stored []bool
+	// last is what Tables.Decode found for the row before, since rows come sorted by table.
+	last foundDecoder
 }
 
 // Reset lets later rows overwrite the earlier ones.

@@ -27,6 +27,14 @@ type lazyDecoder struct {
 	get   func() (*Decoder, error)
 }
 
+// foundDecoder is the decoder that one Tables has for a physical id.
+type foundDecoder struct {
+	tables  *Tables
+	id      int64
+	decoder *Decoder
+	err     error
+}
+
 // Tables decodes the changes at one point of a stream. It never changes.
 type Tables struct {
 	// decoders is by physical id.
@@ -43,11 +51,15 @@ func (t *Tables) Table(id int64) *fairfeedv1.Table {
 // Decode fills in r, whose values point into c's bytes and b.
 func (t *Tables) Decode(r *Row, b *Buffer, c *change.Change) error {
 	id, _, _ := SplitKey(c.Key)
-	decoder, known := t.decoders.Get(id)
-	if !known {
-		return fmt.Errorf("key hex:%.128x is in none of the stream's tables", c.Key)
+	if b.last.tables != t || b.last.id != id {
+		decoder, known := t.decoders.Get(id)
+		if !known {
+			return fmt.Errorf("key hex:%.128x is in none of the stream's tables", c.Key)
+		}
+		b.last = foundDecoder{tables: t, id: id}
+		b.last.decoder, b.last.err = decoder.get()
 	}
-	d, err := decoder.get()
+	d, err := b.last.decoder, b.last.err
 	if err != nil {
 		return err
 	}

@@ -43,9 +43,8 @@ func (t civilTime) valid() bool {
 }
 
 func (t civilTime) appendDate(dst []byte) []byte {
-	dst = append(appendDigits(dst, t.year, 4), '-')
-	dst = append(appendDigits(dst, t.month, 2), '-')
-	return appendDigits(dst, t.day, 2)
+	dst = appendPair(appendPair(dst, t.year/100), t.year%100)
+	return appendPair(append(appendPair(append(dst, '-'), t.month), '-'), t.day)
 }
 
 func (t civilTime) appendDateTime(dst []byte, scale uint8) []byte {
@@ -54,9 +53,7 @@ func (t civilTime) appendDateTime(dst []byte, scale uint8) []byte {
 
 // appendClock shows more digits than scale rather than drop one that is stored.
 func (t civilTime) appendClock(dst []byte, scale uint8) []byte {
-	dst = append(appendDigits(dst, t.hour, 2), ':')
-	dst = append(appendDigits(dst, t.minute, 2), ':')
-	dst = appendDigits(dst, t.second, 2)
+	dst = appendPair(append(appendPair(append(appendPair(dst, t.hour), ':'), t.minute), ':'), t.second)
 	if t.micro%powersOfTen[maxTimeScale-scale] != 0 {
 		scale = maxTimeScale
 	}
@@ -90,3 +87,6 @@ func appendDigits(dst []byte, n uint32, count int) []byte {
 	}
 	return dst
 }
+
+// appendPair is appendDigits for two digits, with no loop.
+func appendPair(dst []byte, n uint32) []byte { return append(dst, '0'+byte(n/10%10), '0'+byte(n%10)) }
