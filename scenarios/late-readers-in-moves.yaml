@@ -1,5 +1,5 @@
-# Three readers fall over a minute behind, by 10 MB/s, which is mostly on disk. Meanwhile a puller joins and two others drain
-# for good, so no puller that logged the first changes of some slices is left. The store is asked for none of that history.
+# Three readers fall over a minute behind, by 10 MB/s, which is mostly on disk. Half of the keys have no other reader.
+# Meanwhile a puller joins, and two others drain for good. The store is asked for none of that history.
 name: late-readers-in-moves
 seed: 80
 duration_s: 110
@@ -12,7 +12,7 @@ pullers: {count: 3, memory_gib: 0.5, disk_gib: 2, flags: [--hot-standby=no]}
 writes:
   - {id: shop, range: [0, 12000], changes_per_s: 20000, zipf_s: 0.9, delete_share: 0.03, txn_rows: 4, txn_ms: 20, rollback_share: 0.01}
 subscriptions:
-  - {id: prompt, range: [0, 12000]}
+  - {id: prompt, range: [0, 6000]}
   - {id: stalled, range: [0, 12000]}
   - {id: gone, range: [0, 12000], pieces: 50, cover: 0.3}
   - {id: merged, range: [2000, 10000], via: gateway}

@@ -28,20 +28,20 @@ func (p *Puller) Drain(ctx context.Context) error {
 }
 
 // awaitHeirs waits until the owners have copied what they need of the log, or until none has read any for legPatience.
+// It goes by the latest layout, since an owner may itself be leaving.
 func (p *Puller) awaitHeirs(ctx context.Context) {
-	began, left := time.Now(), p.member.View().Layout.Version
-	done := func(member cluster.Info) bool {
-		if member.Address == p.config.Advertise || member.Draining || member.Protocol < version.Protocol || p.health.Of(member.Address).Gone {
-			return true
+	for began := time.Now(); min(time.Since(began), time.Since(p.legs.LastLent())) < legPatience; {
+		view := p.member.View()
+		copies := func(member cluster.Info) bool {
+			if member.Address == p.config.Advertise || member.Protocol < version.Protocol || p.health.Of(member.Address).Gone {
+				return false
+			}
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+			defer cancel()
+			response, _ := peerv1.NewPeerClient(p.peers.Conn(member.Address)).Inspect(ctx, new(peerv1.InspectRequest))
+			return response.GetInheritedVersion() < view.Layout.Version
 		}
-		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-		defer cancel()
-		response, _ := peerv1.NewPeerClient(p.peers.Conn(member.Address)).Inspect(ctx, new(peerv1.InspectRequest))
-		return response.GetInheritedVersion() >= left
-	}
-	awaited := slices.Clone(p.member.View().Members)
-	for min(time.Since(began), time.Since(p.legs.LastLent())) < legPatience {
-		if awaited = slices.DeleteFunc(awaited, done); len(awaited) == 0 || !wait.Sleep(ctx, legPoll) {
+		if !slices.ContainsFunc(view.Members, copies) || !wait.Sleep(ctx, legPoll) {
 			return
 		}
 	}

@@ -75,9 +75,11 @@ func (p *Puller) inheritLogs(ctx context.Context) {
 // needs returns, for each slice that the puller owns, the earliest acknowledged position of each subscribed key.
 func (p *Puller) needs(f *followed) (bySlice []keys.Timeline) {
 	var positions []keys.Timeline
-	p.eachPart(f, func(_ *catalog.Subscription, set keys.Set, at catalog.PartProgress) {
-		positions = append(positions, keys.Timeline{{Range: keys.Everything, TS: at.TS}}.Only(set))
-	})
+	for _, sub := range f.subs {
+		for part, at := range p.acknowledged(sub) {
+			positions = append(positions, keys.Timeline{{Range: sub.Parts[part].Ranges.Span(), TS: at.TS}}.Only(sub.Ranges))
+		}
+	}
 	all := keys.Earliest(positions)
 	for _, slice := range f.view.Layout.Slices {
 		if needs := all.Clip(keys.FromProto(slice.Range)); slice.Pullers[0] == p.config.Advertise && len(needs) > 0 {
@@ -87,31 +89,31 @@ func (p *Puller) needs(f *followed) (bySlice []keys.Timeline) {
 	return bySlice
 }
 
-func (p *Puller) eachPart(f *followed, visit func(*catalog.Subscription, keys.Set, catalog.PartProgress)) {
-	for _, sub := range f.subs {
-		if len(sub.Parts) == 0 { // It stands for TiDB's definitions.
-			continue
-		}
-		for i, at := range p.catalog.Progress(sub) {
-			visit(sub, sub.Ranges.Clip(sub.Parts[i].Ranges.Span()), at)
-		}
+func (p *Puller) acknowledged(sub *catalog.Subscription) catalog.Progress {
+	if len(sub.Parts) == 0 { // It stands for TiDB's definitions.
+		return nil
 	}
+	return p.catalog.Progress(sub)
 }
 
 // reserveLog has a full disk keep to the last what unfinished snapshots will need. One copy is enough: the owner's, or else its heir's.
 func (p *Puller) reserveLog(f *followed) {
+	var kept []keys.Range
 	present := func(puller string) bool { return puller == p.config.Advertise || !p.health.Of(puller).Gone }
-	p.eachPart(f, func(sub *catalog.Subscription, set keys.Set, at catalog.PartProgress) {
-		if len(at.Owed) == 0 {
-			return
+	for _, slice := range f.view.Layout.Slices {
+		if keeper := slices.IndexFunc(slice.Pullers, present); keeper >= 0 && slice.Pullers[keeper] == p.config.Advertise {
+			kept = append(kept, keys.FromProto(slice.Range))
 		}
-		for _, slice := range f.view.Layout.Slices {
-			keeper := slices.IndexFunc(slice.Pullers, present)
-			if within := set.Clip(keys.FromProto(slice.Range)); keeper >= 0 && slice.Pullers[keeper] == p.config.Advertise && len(within) > 0 {
-				p.legs.Reserve(sub, within, at.TS)
+	}
+	for _, sub := range f.subs {
+		for part, at := range p.acknowledged(sub) {
+			for i := 0; i < len(kept) && len(at.Owed) > 0; i++ {
+				if within := sub.Ranges.Clip(kept[i].Intersect(sub.Parts[part].Ranges.Span())); len(within) > 0 {
+					p.legs.Reserve(sub, within, at.TS)
+				}
 			}
 		}
-	})
+	}
 }
 
 // lenders returns the pullers whose logs are worth asking for.

@@ -9,6 +9,7 @@ import (
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
@@ -120,10 +121,28 @@ func (s *Service) unlogged(set keys.Set, sub *catalog.Subscription, progress key
 	if len(annexed) == 0 {
 		return missing, upTo
 	}
-	for i := 0; i < len(annexed); i++ {
-		if until := annexed[i].After(progress.Within(lacking.Span()), NeededPrevious(sub)).Until; len(until) > 0 {
-			progress, i = progress.Advance(0, until), -1
+	return s.missing(set, sub, progress.Advance(0, through(annexed, progress.Within(lacking.Span()), NeededPrevious(sub))))
+}
+
+// LoggedElsewhere returns how far other pullers' logs can bring a reader that has come to from.
+func (s *Service) LoggedElsewhere(ctx context.Context, from keys.Timeline) keys.Timeline {
+	var stretches []changelog.Stretch
+	set := from.Reached(1)
+	s.askPeers(ctx, s.peers(), set, from.Min(set), s.config.Feed.Now(), func(holdings []holding) bool {
+		for _, h := range holdings {
+			stretches = append(stretches, h.Stretch)
+		}
+		return true
+	})
+	return through(stretches, from, change.NoPrevious)
+}
+
+// through returns how far one stretch after another brings a reader from progress.
+func through(stretches []changelog.Stretch, progress keys.Timeline, previous change.Previous) keys.Timeline {
+	for i := 0; i < len(stretches); i++ {
+		if until := stretches[i].After(progress, previous).Until; len(until) > 0 {
+			progress, i = progress.Join(until), -1
 		}
 	}
-	return s.missing(set, sub, progress)
+	return progress
 }

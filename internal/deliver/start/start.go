@@ -4,7 +4,7 @@
 // at the oldest timestamp that any of them still needs: the progress that its stream has reported, or else
 // its acknowledged position. That catch-up waits at no gate, so it serves only those who would be owed the
 // link anyway. A newcomer that is behind is left out and reads its own history. So is a reader that is far behind most others, or
-// behind one that would have to wait for its catch-up.
+// behind one that would have to wait for its catch-up. What another puller's log has is left out too.
 package start
 
 import (
@@ -49,6 +49,9 @@ type Catalog interface {
 type Starter struct {
 	// Tables, if set, returns keys that include those of a subscription's tables, and no others that are followed.
 	Tables func(*catalog.Subscription) keys.Set
+
+	// Logged, if set, returns how far other pullers' logs can bring a reader that has come to from.
+	Logged func(ctx context.Context, from keys.Timeline) keys.Timeline
 
 	feed    Feed
 	catalog Catalog
@@ -120,7 +123,7 @@ func (s *Starter) Follow(ctx context.Context, set keys.Set) {
 			}
 			continue
 		}
-		for ts, set := range starts.ByTS() {
+		for ts, set := range s.skipLogged(ctx, starts).ByTS() {
 			s.feed.Follow(set, ts)
 		}
 		s.mu.Lock()
@@ -128,6 +131,16 @@ func (s *Starter) Follow(ctx context.Context, set keys.Set) {
 		s.wanted = slices.Delete(s.wanted, 0, taken)
 		return
 	}
+}
+
+// skipLogged moves the starts that are long ago past what other pullers have. It leaves the last seconds, for the readers that keep up.
+func (s *Starter) skipLogged(ctx context.Context, starts keys.Timeline) keys.Timeline {
+	now := s.feed.Now()
+	old := slices.DeleteFunc(slices.Clone(starts), func(step keys.Step) bool { return tso.Sub(now, step.TS) <= spread })
+	if len(old) == 0 || s.Logged == nil {
+		return starts
+	}
+	return starts.Join(s.Logged(ctx, old).AtMost(tso.Add(now, -staleAfter)))
 }
 
 // need is how far one reader has come in some keys.

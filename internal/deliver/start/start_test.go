@@ -1,6 +1,7 @@
 package start
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -108,6 +109,20 @@ func TestOnlyStragglersAreLeftOut(t *testing.T) {
 				w.Follow(t.Context(), keys.Set{all})
 				w.wantStarts(t, keys.Step{Range: all, TS: ago(c.want)})
 			})
+		})
+	}
+}
+
+func TestKeysStartAfterWhatAnotherPullerHas(t *testing.T) {
+	for loggedTo, want := range map[int]int{1: 4, 25: 25} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld()
+			w.Logged = func(context.Context, keys.Timeline) keys.Timeline {
+				return keys.Timeline{{Range: left, TS: ago(loggedTo)}}
+			}
+			w.subscribe(all, 60)
+			w.Follow(t.Context(), keys.Set{all})
+			w.wantStarts(t, keys.Step{Range: left, TS: ago(want)}, keys.Step{Range: right, TS: ago(60)})
 		})
 	}
 }
