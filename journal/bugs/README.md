@@ -44,9 +44,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
-- [A URI that an old puller sets in an upgrade goes back with an import](old-pullers-update-goes-back.md)
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
-- [A subscription can start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md)
 
 ### Consumers, takeovers and gateways
 
@@ -89,6 +87,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
+- [A subscription could start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md)
 - [A full file system lost changes, and gave rows that were never committed](full-disk-loses-changes.md)
 - [A stale page from a new leader could miss a commit](stale-page-from-a-leader-misses-commits.md)
 - [A shard that was lost before its split was recorded went unnoticed](shard-lost-before-it-is-recorded.md)
@@ -326,6 +325,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [A URI that an old puller set in an upgrade went back with an import](old-pullers-update-goes-back.md)
 - [A fix for topics kept an import from refilling a consumer](import-skips-a-consumers-refill.md)
 - [Full file systems hid a restore of PD](full-disk-hides-pd-restore.md)
 - [A restore of etcd made an archive a mirror](restore-makes-archive-a-mirror.md)

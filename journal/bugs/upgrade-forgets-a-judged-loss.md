@@ -1,13 +1,15 @@
-# A subscription can start before a loss from before the upgrade
+# A subscription could start before a loss from before the upgrade
 
 **Found by** an independent model-run test of the operator's tools.
 
 **How it showed.** Release `5f0f7990` saw a loss and failed a subscription. After the upgrade, `create --start` gave a watermark after 18 of the 20 rows of that time.
 
-**Cause.** That release records no loss. It takes the keys out of its record of splits, so the empty shard passes for one that was never split.
+**Cause.** That release records no loss. It takes the keys out of its record of splits, so the empty shard passed for one that was never split.
 
-**Tried.** The first guess was that it stores an empty record, which could be filled in. It stores none, and that change was undone.
+**Fix.** Each loss that it judged has left a subscription failed, sought or deleted. The upgrade records a loss for the shards at version 1 among the keys of those, as of that seek or else as of the upgrade.
 
-**Left to try.** At the upgrade, record a loss for the shards at version 1 among the keys of failed subscriptions. That misses those that were sought or deleted since.
+**Wrong guesses.** The first was that the release stores an empty record, which could be filled in. It stores none. The second was to count every shard at version 1 but a store's only one. That is right for TiKV, but the simulated store begins with many, and giving those a later version would make losses easier to see there.
 
-**Test.** `catalog.TestNothingStartsBeforeALossThatTheLastReleaseHasJudged` is expected to fail.
+**What cannot be known.** A shard that has been split or merged before the upgrade leaves no sign, and a deleted subscription leaves one for a day. The changelog says not to start before such a recovery.
+
+**Test.** `catalog.TestNothingStartsBeforeALossThatTheLastReleaseHasJudged`.

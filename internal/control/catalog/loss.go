@@ -65,7 +65,9 @@ func (c *Catalog) LastOldShard(ctx context.Context) (uint64, error) {
 		if err != nil || isChosen {
 			return id, err
 		}
-		id, err = c.chooseLastOldShard(ctx)
+		if id, err = c.chooseLastOldShard(ctx); err == nil {
+			err = c.shareOldLosses(ctx)
+		}
 		if err == nil {
 			_, err = c.etcd.Commit(ctx, backend.Conditions(backend.RevisionIs(lastOldShardKey, 0)), clientv3.OpPut(lastOldShardKey, fmt.Sprint(id)))
 		}

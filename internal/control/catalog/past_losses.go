@@ -43,12 +43,66 @@ type loss struct {
 
 func (c *Catalog) recordLoss(ctx context.Context, shardID uint64, lost keys.Range, noticedTS uint64) error {
 	record := &catalogv1.Loss{Keys: keys.Set{lost}.Proto()[0], NoticedTs: noticedTS}
-	shared := fmt.Sprintf("%s%d/%x", storeLossesPrefix, shardID, sha256.Sum256(convert.Bytes(record.Keys)))
-	if _, err := c.ledger.Txn(ctx, backend.Conditions(backend.RevisionIs(shared, 0)), backend.PutOp(shared, record)); err != nil {
+	if err := c.shareLoss(ctx, shardID, record); err != nil {
 		return err
 	}
 	_, err := c.etcd.Commit(ctx, nil, backend.PutOp(lossKey(shardID), record))
 	return err
+}
+
+func (c *Catalog) shareLoss(ctx context.Context, shardID uint64, record *catalogv1.Loss) error {
+	key := fmt.Sprintf("%s%d/%x", storeLossesPrefix, shardID, sha256.Sum256(convert.Bytes(record.Keys)))
+	_, err := c.ledger.Txn(ctx, backend.Conditions(backend.RevisionIs(key, 0)), backend.PutOp(key, record))
+	return err
+}
+
+// shareOldLosses records those that release 5f0f7990 has judged, and has kept no record of. Each has left a shard at version 1,
+// among the keys of a subscription that it failed. That one is still failed, or has been sought or deleted since.
+func (c *Catalog) shareOldLosses(ctx context.Context) error {
+	var suspects []loss
+	suspect := func(set keys.Set, byTS uint64) {
+		for _, span := range set {
+			suspects = append(suspects, loss{span, byTS})
+		}
+	}
+	for _, sub := range c.All() {
+		if sub.Lost {
+			suspect(sub.KeysAtStake(), math.MaxUint64)
+		} else if sub.Head.LastShardId == 0 && sub.Head.Generation > 1 {
+			suspect(sub.KeysAtStake(), sub.StartTS)
+		}
+	}
+	if _, err := backend.ReadAll(ctx, c.etcd.Get, backend.TombstoneKey(""), func(kv *mvccpb.KeyValue) error {
+		sub := c.Cached(strings.TrimPrefix(string(kv.Key), backend.TombstoneKey("")))
+		if deleted := new(catalogv1.Tombstone); proto.Unmarshal(kv.Value, deleted) == nil && (sub == nil || sub.ID != deleted.Id) {
+			suspect(keys.SetFromProto(deleted.Delivered), math.MaxUint64)
+		}
+		return nil
+	}); err != nil || len(suspects) == 0 {
+		return err
+	}
+	now, err := c.Now(ctx)
+	if err != nil {
+		return err
+	}
+	rebuilt, err := c.config.Shards.Rebuilt(ctx, keys.NewSet(convert.Each(suspects, func(l loss) keys.Range { return l.keys })...), 0)
+	if err != nil {
+		return err
+	}
+	for _, lost := range keys.NewSet(slices.Collect(maps.Values(rebuilt))...) {
+		record := &catalogv1.Loss{Keys: keys.Set{lost}.Proto()[0]}
+		for _, l := range suspects {
+			if !l.keys.Intersect(lost).Empty() {
+				record.NoticedTs = max(record.NoticedTs, min(l.noticedTS, now))
+			}
+		}
+		if lost != keys.Everything { // A store's first shard has version 1 too.
+			if err := c.shareLoss(ctx, 0, record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // readLosses returns them by id. It leaves out a damaged record, or no export could be taken.

@@ -2,14 +2,12 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
@@ -132,16 +130,23 @@ func TestNothingStartsBeforeALossThatAnotherCatalogHasSeen(t *testing.T) {
 
 // Release 5f0f7990 leaves no record of a loss that it has judged, so the empty shard is simply older than the upgrade.
 func TestNothingStartsBeforeALossThatTheLastReleaseHasJudged(t *testing.T) {
-	w, shards := newShardsWorld(t, nil)
-	before := w.fake.Advance(time.Second)
-	w.fake.Advance(time.Second)
-	shards.rebuild(span("b", "c"))
-	must(w.LastOldShard(w.ctx))
-	var wrong error
-	if err := w.startAt(before); err == nil {
-		wrong = errors.New("a subscription starts before the loss")
-	} else {
-		wantError(t, err, codes.OutOfRange, "unsafe recovery")
+	for name, since := range map[string]func(*world){
+		"still failed": func(*world) {},
+		"sought":       func(w *world) { must(w.Seek(w.ctx, w.Cached("orders"), 0, true, admission.Census{})) },
+		"deleted":      func(w *world) { check(t, w.Delete(w.ctx, "orders")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t) // With no shards to ask, it records nothing, as that release.
+			w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
+			before, shards := w.fake.Advance(time.Second), &fakeShards{unsplit: map[uint64]keys.Range{}}
+			shards.rebuild(span("b", "c"))
+			check(t, w.FailLost(w.ctx, span("b", "c"), w.fake.Advance(time.Second), "lost"))
+			since(w)
+			w = w.start(w.etcd, Config{Shards: shards})
+			must(w.LastOldShard(w.ctx))
+			clear(shards.unsplit)
+			wantError(t, w.startAt(before), codes.OutOfRange, "unsafe recovery")
+			check(t, w.startAt(w.fake.Advance(time.Second)))
+		})
 	}
-	testtool.KnownIssue(t, "upgrade-forgets-a-judged-loss", wrong)
 }

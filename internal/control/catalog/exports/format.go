@@ -171,7 +171,8 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*Import, error) {
 		return nil, fail.Invalid("its takeovers are damaged; remove that field")
 	}
 	in.head.UpdateUnixMs, in.head.Ended = exported.UpdateUnixMs, takeovers.Ended
-	in.head.TermsUnixMs, in.head.FormerDefaults = exported.TermsUnixMs, exported.FormerDefaults
+	in.head.FormerDefaults = exported.FormerDefaults
+	subscription.DateTerms(in.head, exported.TermsUnixMs)
 	if size := len(exported.PositionKey); size != 0 && size != position.KeyBytes {
 		return nil, fail.Invalid("its position_key is damaged; remove that field")
 	}

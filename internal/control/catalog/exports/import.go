@@ -87,7 +87,8 @@ func (in *Import) NeedsFormat() bool {
 func (in *Import) KeepTerms(known []*catalogv1.Terms) {
 	if later := subscription.LaterTerms(in.head, known); later != nil {
 		for _, head := range []*catalogv1.Head{in.head, in.Exported.Head} {
-			head.Spec.Sink, head.Spec.Copy, head.TermsUnixMs = later.Sink, later.Copy, later.UnixMs
+			head.Spec.Sink, head.Spec.Copy = later.Sink, later.Copy
+			subscription.DateTerms(head, later.UnixMs)
 			head.NoEmptyValues = head.NoEmptyValues && later.Sink != ""
 		}
 	}

@@ -50,8 +50,9 @@ func SettingTimes(head *catalogv1.Head) []int64 {
 
 // NoteUpdate dates some settings. It needs no store, since a pause must work without one.
 func NoteUpdate(head *catalogv1.Head, updated ...Setting) {
-	times := SettingTimes(head)
-	head.TermsUnixMs, head.UpdateUnixMs = TermsTime(head), max(head.UpdateUnixMs+1, time.Now().UnixMilli())
+	times, termsMs := SettingTimes(head), TermsTime(head)
+	head.UpdateUnixMs = max(head.UpdateUnixMs+1, time.Now().UnixMilli())
+	DateTerms(head, termsMs)
 	for _, s := range updated {
 		times[s] = head.UpdateUnixMs
 	}
@@ -61,8 +62,7 @@ func NoteUpdate(head *catalogv1.Head, updated ...Setting) {
 // CopySettings gives head some of another's, with their times.
 func CopySettings(head, from *catalogv1.Head, copied []Setting) {
 	times, theirs := SettingTimes(head), SettingTimes(from)
-	head.TermsUnixMs = TermsTime(head)
-	terms := TermsOf(head)
+	terms, termsMs := TermsOf(head), TermsTime(head)
 	if later := TermsOf(from); later.UnixMs >= terms.UnixMs {
 		terms = later
 	}
@@ -75,9 +75,9 @@ func CopySettings(head, from *catalogv1.Head, copied []Setting) {
 		case prioritySetting:
 			head.Priority = from.Priority
 		case copySetting:
-			head.Spec.Copy, head.TermsUnixMs = terms.Copy, terms.UnixMs
+			head.Spec.Copy, termsMs = terms.Copy, terms.UnixMs
 		case SinkSetting:
-			head.Spec.Sink, head.TermsUnixMs, head.PassedKeys = terms.Sink, terms.UnixMs, from.PassedKeys
+			head.Spec.Sink, termsMs, head.PassedKeys = terms.Sink, terms.UnixMs, from.PassedKeys
 		}
 	}
 	if from.UpdateUnixMs <= head.UpdateUnixMs { // It is also the revision that requests name, and so must move.
@@ -85,6 +85,7 @@ func CopySettings(head, from *catalogv1.Head, copied []Setting) {
 	}
 	head.UpdateUnixMs = max(head.UpdateUnixMs, from.UpdateUnixMs)
 	head.SettingUnixMs = append(times, head.UpdateUnixMs)
+	DateTerms(head, termsMs)
 }
 
 func sameSetting(s Setting, a, b *catalogv1.Head) bool {

@@ -23,17 +23,23 @@ func TermsOf(head *catalogv1.Head) *catalogv1.Terms {
 
 // TermsTime returns when a head's terms last changed, or 1 if they never have.
 func TermsTime(head *catalogv1.Head) int64 {
-	if head.TermsUnixMs != 0 {
-		return head.TermsUnixMs
-	}
 	times := SettingTimes(head)
-	return max(times[SinkSetting], times[copySetting], 1)
+	if set := max(times[SinkSetting], times[copySetting]); head.TermsUnixMs == 0 || set > head.TermsKnownUnixMs {
+		return max(set, head.TermsUnixMs+1)
+	}
+	return head.TermsUnixMs
+}
+
+// DateTerms says when a head's terms last changed, as of its last update. With 0, the settings' own times do.
+func DateTerms(head *catalogv1.Head, unixMs int64) {
+	head.TermsUnixMs, head.TermsKnownUnixMs = unixMs, head.UpdateUnixMs
 }
 
 // SetTerms dates a head's terms only if they change, since a restart of a sink says nothing of them. NoteUpdate must come first.
 func SetTerms(head *catalogv1.Head, sink string, kind Copy) {
 	if head.Spec.Sink != sink || head.Spec.Copy != kind {
-		head.Spec.Sink, head.Spec.Copy, head.TermsUnixMs = sink, kind, max(head.UpdateUnixMs, TermsTime(head)+1)
+		head.Spec.Sink, head.Spec.Copy = sink, kind
+		DateTerms(head, max(head.UpdateUnixMs, TermsTime(head)+1))
 	}
 }
 
