@@ -191,9 +191,6 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 None of these has a reproduction here. [The rules](rules-apply-forwards.md#results) has the model's results.
 
-- A table is dropped and created again, and its `ssn` renamed to `tax`. `!tax` prints that `ssn` is left out, yet a consumer that lags gets the dropped table's.
-- A list of columns is accepted for a table that was created again with another primary key, and then stops a stream that lags.
-- The answer to a stop at an exchange counts from the stop. So the deletes by which an operator has cleaned an excluded table's partition are sent, with their values. Try counting only that partition from the command.
 - The model fails about one new history in 10,000, and caught three of eight faults that somebody else planted. Give its store generated columns, a second condition, and an `ALTER` of several columns.
 - Its former seeds now play other histories, so 32 that once failed are no longer played. They are at `23da641b`, and could be kept as logs of steps.
 

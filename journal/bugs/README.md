@@ -76,12 +76,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
-- [Ordinary DDL of a table with a tool's name stops a subscription that withholds](tools-names-stop-ordinary-ddl.md)
 
 ### Security
 
-- [After lost history, a condition can come to test another column of its name](condition-moves-in-lost-history.md)
-- [A definition that a restore ingests behind a command can send a withheld table](definition-ingested-behind-a-command.md)
 
 ## Fixed
 
@@ -262,6 +259,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [A list of columns was accepted, and then stopped a stream at an earlier primary key](list-of-columns-stops-at-earlier-key.md)
+- [Ordinary DDL of a table with a tool's name stopped a subscription that withholds](tools-names-stop-ordinary-ddl.md)
 - [A rename in a database that is not followed stops a stream](unfollowed-rename-stops-stream.md)
 - [A seek over lost history dropped a renamed table with no question](seek-passes-collected-rename.md)
 - [A copy that goes by names is wrong if it resumes before a rename that it has applied](copy-by-name-resumes-behind-itself.md)
@@ -893,6 +892,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [A narrowing missed a dropped table of the same name, and a column that a flashback brought back](narrowing-misses-a-dropped-namesake.md)
+- [The answer to a stop at an exchange sent the rows of a withheld table](answer-sends-exchanged-rows.md)
+- [A definition that a restore ingested behind a command could send a withheld table](definition-ingested-behind-a-command.md)
+- [After lost history, a condition could come to test another column of its name](condition-moves-in-lost-history.md)
 - [With an empty CA file, Python sent its token in plain text](python-empty-ca-drops-tls.md)
 - [HTTP clients followed redirects, and quoted their own secrets](http-clients-follow-redirects.md)
 - [A backtick in a string hid a generated column's source](backtick-hides-generated-columns-source.md)

@@ -1,13 +1,15 @@
-# A definition that a restore ingests behind a command can send a withheld table
-
-**Open.**
+# A definition that a restore ingested behind a command could send a withheld table
 
 **Found by** reading the fix of [a restart during a restore](restart-in-restore-passes-a-stop.md), and then shown by its test.
 
-**How it shows.** BR restores `cards`, which is excluded. A subscription with `--new-tables` is created, changed or sought meanwhile. BR's log then ingests a rename of `cards` to `notes`, dated before that command, and the pullers restart. The rows are sent as `notes`.
+**How it showed.** BR restored `cards`, which is excluded. A subscription with `--new-tables` was created, changed or sought meanwhile. BR's log then ingested a rename of `cards` to `notes`, dated before that command, and the pullers restarted. The rows were sent as `notes`.
 
-**Cause.** A command settles the DDLs that it can see, and nothing before it is checked again. A puller that loads later takes the ingested definition for an old one.
+**Cause.** A command settles the DDLs that it can see, and nothing before it was checked again. A puller that loads later takes the ingested definition for an old one.
 
-**Left to try.** Have a command that runs during a restore count as settled only up to that restore's start. Or refuse a command that withholds while a log is being restored.
+**Fix.** A list has the time at which it recorded the tables. If a restore was running then, the store's tables as of that time are compared with the record: when a stream opens, at the restore's end, and by the next command. If they differ, the history counts as lost. Streams stop, a change is refused, and a seek asks an administrator to confirm the tables.
 
-**Test.** `TestADefinitionThatIsIngestedBehindACommandSendsNoWithheldTable`, which is expected to fail.
+**Options that lost.** Refusing commands during a restore would put off an urgent exclusion for hours, since nothing shows whether BR will restore a log. Settling only up to the restore's start would have every list answer for times before its command.
+
+**Cost.** A stream that withholds and opens during a restore first reads the definitions as of its start.
+
+**Test.** `tables.TestADefinitionThatIsIngestedBehindACommandSendsNoWithheldTable`.

@@ -10,6 +10,6 @@
 
 **Cost.** At the end of a long restore a puller may load the definitions once more, as of its start.
 
-**What it does not cover.** A command settles the DDLs that it can see. So a definition that is ingested after a create, a change or a seek, and dated before it, is checked only by a puller that has been running. So is one dated before the restore began.
+**What it does not cover.** A definition that is dated before the restore began is checked only by a puller that has been running. One that is dated before a command [was another bug](definition-ingested-behind-a-command.md).
 
 **Test.** `tables.TestARestartInARestoreTakesNoStreamPastAStop`.

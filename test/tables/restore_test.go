@@ -20,7 +20,6 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/client"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
@@ -211,7 +210,8 @@ func TestADefinitionThatIsIngestedBehindACommandSendsNoWithheldTable(t *testing.
 	spec := &fairfeedv1.SubscriptionSpec{
 		Name: "late", Tables: []string{"shop.*", "!shop.cards", "shop.busy", "shop.idle", "shop.target"}, NewTables: []string{"shop.*"}, Start: fairfeedv1.SubscriptionSpec_NOW,
 	}
-	must(im.api.CreateSubscription(t.Context(), &fairfeedv1.CreateSubscriptionRequest{Spec: spec}))
+	f := im.subscribe(spec)
+	f.stop()
 	key, definition := definitionOf(restored, "notes", "")
 	check(t, im.control.Ingest(t.Context(), logTS, map[string]string{key: definition}))
 	im.killPullers(0, 1)
@@ -220,17 +220,32 @@ func TestADefinitionThatIsIngestedBehindACommandSendsNoWithheldTable(t *testing.
 	until := im.awaitRecord("the restore's end", func(r imports.Record) bool { return r.Until != 0 }).Until
 	stream := must(im.api.Subscribe(t.Context(), "late", client.Options{Peek: true}))
 	defer stream.Close()
-	var err, wrong error
+	var err error
 	for event := (client.Event{}); err == nil && event.Watermark <= until; {
 		event, err = stream.Next(t.Context())
 		for row, undecoded := range event.Rows() {
 			if check(t, undecoded); row.Table.Name == "notes" {
-				wrong = errors.New("the rows of shop.cards were sent as shop.notes")
+				t.Fatal("the rows of shop.cards were sent as shop.notes")
 			}
 		}
 	}
-	t.Log("the stream ended with", err)
-	testtool.KnownIssue(t, "definition-ingested-behind-a-command", wrong)
+	if err == nil || !strings.Contains(err.Error(), "seek it to now with a snapshot") {
+		t.Errorf("it passes the restore's end with %v", err)
+	}
+	if _, err := im.api.ChangeSubscription(t.Context(), &fairfeedv1.ChangeSubscriptionRequest{Name: "late", AddTables: []string{"shop.b*"}}); err == nil {
+		t.Error("a change takes the table for listed")
+	}
+	seek := &fairfeedv1.SeekSubscriptionRequest{Name: "late", Snapshot: true, Preview: true}
+	listed := must(im.api.SeekSubscription(t.Context(), seek)).ListChange
+	if slices.Contains(listed.NewlySent, "shop.notes") {
+		t.Fatalf("a seek would do this: %v", listed)
+	}
+	seek.Preview, seek.Confirmed = false, listed.Digest
+	sought := must(im.api.SeekSubscription(t.Context(), seek))
+	f.start()
+	if text := f.passes(sought.StartTs).latest().text; strings.Contains(text, "notes") || !strings.Contains(text, "busy") {
+		t.Errorf("after the seek the copy holds %q", text)
+	}
 }
 
 func TestAnImportIntoATableThatWaitsHoldsNoWatermark(t *testing.T) {

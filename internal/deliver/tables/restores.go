@@ -3,11 +3,13 @@ package tables
 import (
 	"context"
 	"math"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/deliver/imports"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
@@ -46,19 +48,36 @@ func (s *Service) beforeRestores(sub *catalog.Subscription, rules *view.Rules, t
 	return min(ts, max(first, rules.SettledTS(), sub.StartTS))
 }
 
-// checkRestored returns why the DDLs during a restore that ends at until must stop a stream, if they must.
-// The stream may have passed their dates before they were ingested, and this puller have loaded them as old.
-func (s *Service) checkRestored(ctx context.Context, sub *catalog.Subscription, rules *view.Rules, until uint64) (stop, _ error) {
-	from, followed := s.beforeRestores(sub, rules, until-1), sub.Tables
-	if from >= until-1 {
+// CheckRecord returns why a list does not hold at ts, if its command ran during a restore that has since backdated a DDL.
+func (s *Service) CheckRecord(ctx context.Context, rules *view.Rules, ts uint64) (stop, _ error) {
+	recorded := rules.RecordedTS()
+	if !slices.ContainsFunc(s.config.Imports.Latest(), func(r *imports.Record) bool {
+		return r.MayDefineBehindStreams() && r.From < recorded && (r.Until == 0 || r.Until > max(ts, recorded))
+	}) {
 		return nil, nil
+	}
+	trail, err := s.Trail(ctx, filter.EveryTable, recorded, recorded, rules)
+	if status.Code(err) == codes.OutOfRange { // Whoever needs the DDLs since then compares the tables anyway.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return rules.CheckRecord(trail), nil
+}
+
+// checkRestored returns why the DDLs up to until must stop a stream at ts, if a restore was running then.
+// The stream may have passed their dates before they were ingested, and this puller have loaded them as old.
+func (s *Service) checkRestored(ctx context.Context, sub *catalog.Subscription, rules *view.Rules, ts, until uint64) (stop, _ error) {
+	from, followed := s.beforeRestores(sub, rules, ts), sub.Tables
+	if stop, err := s.CheckRecord(ctx, rules, ts); stop != nil || err != nil || from >= ts {
+		return stop, err
 	}
 	if rules.Narrows() {
 		followed = filter.EveryTable
 	}
 	trail, err := s.Trail(ctx, followed, from, until, rules)
 	if status.Code(err) == codes.OutOfRange {
-		trail, err = s.Trail(ctx, followed, until-1, until, rules)
+		trail, err = s.Trail(ctx, followed, ts, until, rules)
 	}
 	if err != nil {
 		return nil, err

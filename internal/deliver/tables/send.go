@@ -126,6 +126,9 @@ func (s *Service) SendSchemas(ctx context.Context, sub *catalog.Subscription, le
 			return err
 		}
 		if w.view = rules; w.importing == nil {
+			if err := s.checkOpening(ctx, sub, w, from); err != nil {
+				return err
+			}
 			w.importing = importing
 			if a := w.audience; leg.Selection.Unchanged {
 				ahead.Go(func() { s.sendUnchanged(ctx, a, leg.Selection.ByTable, pastTurns(rules, send)) })
@@ -210,7 +213,20 @@ func (s *Service) stopAt(ctx context.Context, sub *catalog.Subscription, w *step
 	if stop = w.view.Check(stepOf(commit)); stop != nil || !commit.Whole {
 		return stop, nil
 	}
-	return s.checkRestored(ctx, sub, w.view, commit.TS)
+	return s.checkRestored(ctx, sub, w.view, commit.TS-1, commit.TS)
+}
+
+// checkOpening keeps a stream that begins during a restore from scanning a withheld table under a backdated name.
+func (s *Service) checkOpening(ctx context.Context, sub *catalog.Subscription, w *stepWriter, ts uint64) error {
+	if !w.view.Narrows() {
+		return nil
+	}
+	stop, err := s.checkRestored(ctx, sub, w.view, ts, ts)
+	if stop == nil {
+		return err
+	}
+	w.stopped(ts, stop.Error())
+	return status.Error(codes.FailedPrecondition, stop.Error())
 }
 
 func (w *stepWriter) addStop(ts uint64, reason error) {

@@ -61,3 +61,5 @@ func TestARemovalOfKeysWaitsForEveryPuller(t *testing.T) {
 	w.cfg.AwaitHeard = func(context.Context, *catalog.Subscription) error { return nil }
 	must(w.change(w.ctx, request))
 }
+
+func (emptyTiDB) CheckRecord(context.Context, *view.Rules, uint64) (stop, _ error) { return nil, nil }

@@ -55,6 +55,9 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 		return nil, err
 	}
 	followed, checked := filter.EveryTable, s.cfg.Tables.CheckedTS(sub, former, acked)
+	if stop, err := s.cfg.Tables.CheckRecord(ctx, former, checked); stop != nil || err != nil {
+		return nil, cmp.Or(err, invalidIf(stop))
+	}
 	if !former.Narrows() && !rules.Narrows() {
 		followed = filter.Union(sub.Tables, changed.Tables)
 	}
@@ -122,7 +125,14 @@ func (s *Service) listForSeek(
 	}
 	acked := s.cfg.Catalog.Progress(sub)
 	checked := s.cfg.Tables.CheckedTS(sub, rules, acked)
-	trail, err := s.trail(ctx, filter.EveryTable, []uint64{acked.Slowest().TS, checked, req.Ts}, rules)
+	starts := []uint64{acked.Slowest().TS, checked, req.Ts}
+	switch stop, err := s.cfg.Tables.CheckRecord(ctx, rules, checked); {
+	case err != nil || stop != nil && req.Ts != 0 && req.Ts <= max(checked, acked.Slowest().TS):
+		return nil, nil, cmp.Or(err, invalidIf(stop))
+	case stop != nil: // The DDLs that would lead from the list to the present tables are as good as lost.
+		starts = []uint64{req.Ts}
+	}
+	trail, err := s.trail(ctx, filter.EveryTable, starts, rules)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -25,6 +25,7 @@ type Tables interface {
 	Rules(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error)
 	Extended(ctx context.Context, sub *catalog.Subscription, ts uint64) (*view.Rules, error)
 	CheckedTS(sub *catalog.Subscription, rules *view.Rules, acked catalog.Progress) uint64
+	CheckRecord(ctx context.Context, rules *view.Rules, ts uint64) (stop, _ error)
 	Status(sub *catalog.Subscription) view.Status
 	Databases(ctx context.Context, ts uint64) ([]string, error)
 	Narrow(sub *catalog.Subscription) *catalog.Subscription

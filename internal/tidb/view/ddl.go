@@ -15,7 +15,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-const conditionMoved = "another column now has a name that --where tests"
+// Two reasons for which a table waits.
+const (
+	conditionMoved = "another column now has a name that --where tests"
+	oldLeftover    = "it is left over from when less was sent"
+)
 
 // move is what a commit does to a table that it leaves in the store.
 type move struct {
@@ -116,6 +120,7 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	case before.table == nil:
 	case before.name == m.byName.name && m.byName.sent && !before.sent && isToolsTable(before.name):
 		unknown = cmp.Or(before.entry.Waits, "it has come to look like an earlier table of its name")
+	case before.name == m.byName.name && before.entry.Waits == oldLeftover && isTruncation(c) && len(m.lenders) == 0:
 	case before.name == m.byName.name:
 		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
 	case before.shadowOf == m.byName.name && isToolsSwap: // The one exception: nothing shows where its rows are from.
@@ -124,7 +129,7 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 		// The wildcard that matches a tool's leftover table has sent the same values from its shadow table.
 	case !before.allowed || before.shadowOf != "":
 		unknown = m.source + ", which is not sent"
-	case !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
+	case before.leftoverOf == "" && !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
 		entry.Listed = true
 	}
 	hasWaited := before.entry.GetWaits() != "" // Rows that wait do so in any table that gets them.
@@ -148,6 +153,11 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	m.heir = r.under(c.After, entry)
 }
 
+// isTruncation is false of a table with partitions, whose new id may also come with its rows.
+func isTruncation(c *fairfeedv1.TableChange) bool {
+	return c.Before.Id != c.After.Id && c.Before.Partitioning == nil && c.After.Partitioning == nil
+}
+
 // regainsColumn reports whether a flashback gives the table a column that its name would let out.
 func (m move) regainsColumn() bool {
 	leftOut := m.byName.leftOut()
@@ -166,7 +176,7 @@ func (r *Rules) pass(from view, to *fairfeedv1.Table, entry *catalogv1.ListedTab
 	if len(from.rules) == 0 {
 		return
 	}
-	own, source := r.named(nameOf(to)), cmp.Or(from.shadowOf, from.name)
+	own, source := r.named(nameOf(to)), from.ruledAs()
 	add := func(names, more []tableName, picks func(*rule) bool) []tableName {
 		for _, name := range append(slices.Clip(more), source) {
 			if theirs := only(r.named(name), picks); len(theirs) > 0 && !slices.Equal(theirs, only(own, picks)) && !slices.Contains(names, name) {
@@ -275,7 +285,7 @@ func (m move) checkReveals() error {
 	case !m.heir.allowed:
 		name := v.name
 		if m.heir.entry.Waits == conditionMoved {
-			name = cmp.Or(v.shadowOf, name)
+			name = v.ruledAs()
 		}
 		return v.errorf("%s; %s%s to send it, or %s", m.heir.entry.Waits, remedy, tableFlag("--add-table", name), tableFlag("--remove-table", name))
 	case m.source != "" || len(v.revealedColumns(m.heir)) == 0:
@@ -361,7 +371,7 @@ func errLeaves(from, to tableName, why string, others ...tableName) error {
 		them += " (with a wildcard or a flag for the rest)"
 	}
 	if why == "" && from == to {
-		why = "it has a tool's name, and no longer the id or the columns with which it was listed"
+		why = "it has the name of a tool's copy of a withheld table, and no longer the id with which it was listed"
 	}
 	return fmt.Errorf("the table %s would be dropped from the copy, since %s; %s%s to keep %s, or %s to drop %[5]s",
 		spell(from), cmp.Or(why, "it is renamed to "+spell(to)), remedy, keep, them, drop)
@@ -377,7 +387,8 @@ func (r *Rules) Amend(change *fairfeedv1.TableChange) {
 		return
 	}
 	before := r.At(r.ts - 1).of(change.Before)
-	earlier, later, shows := before.leftOut(), after.leftOut(), !before.sent
+	earlier, later := before.leftOut(), after.leftOut()
+	shows := !before.sent || len(before.hiddenIDs()) > 0 && len(after.hiddenIDs()) == 0
 	for origin, column := range origins(change.Before, change.After, asAltered) {
 		shows = shows || earlier[strings.ToLower(origin.Name)] != "" && later[strings.ToLower(column.Name)] == ""
 	}

@@ -40,7 +40,7 @@ func gist(name tableName, entry *catalogv1.ListedTable) *catalogv1.ListedTable {
 		kept = terms(entry)
 	}
 	if kept.Name = name; entry != nil && isToolsTable(name) {
-		kept.Id, kept.Columns = entry.Id, entry.Columns
+		kept.Id = entry.Id
 	}
 	return kept
 }

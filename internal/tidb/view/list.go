@@ -34,8 +34,8 @@ func IsMarked(list []byte) bool { return len(list) > 0 && list[0] >= lenientMark
 
 // list is a decoded AllowList, whose fields say more.
 type list struct {
-	since, ts, commandTS, trustedTS, openTS, scansUntilTS uint64
-	isUpgraded                                            bool
+	since, ts, commandTS, trustedTS, openTS, scansUntilTS, recordedTS uint64
+	isUpgraded                                                        bool
 
 	byName  map[tableName]*catalogv1.ListedTable
 	byID    map[int64]*catalogv1.ListedTable
@@ -75,7 +75,7 @@ func listOf(stored *catalogv1.AllowList) (*list, error) {
 	l := newList()
 	l.since, l.ts, l.commandTS, l.trustedTS = stored.SinceTs, stored.Ts, stored.CommandTs, stored.TrustedTs
 	l.openTS, l.scansUntilTS, l.former, l.origin = stored.OpenTs, stored.ScansUntilTs, stored.Former, stored.Origin
-	l.isUpgraded = stored.IsUpgraded
+	l.isUpgraded, l.recordedTS = stored.IsUpgraded, stored.RecordedTs
 	for _, entry := range stored.Tables {
 		l.add(entry)
 	}
@@ -97,7 +97,7 @@ func (l *list) add(entry *catalogv1.ListedTable) {
 func (l *list) proto() *catalogv1.AllowList {
 	stored := &catalogv1.AllowList{
 		SinceTs: l.since, Ts: l.ts, CommandTs: l.commandTS, TrustedTs: l.trustedTS, OpenTs: l.openTS, ScansUntilTs: l.scansUntilTS,
-		IsUpgraded: l.isUpgraded, Former: l.former, Origin: l.origin, Awaited: slices.Sorted(maps.Keys(l.awaited)),
+		IsUpgraded: l.isUpgraded, RecordedTs: l.recordedTS, Former: l.former, Origin: l.origin, Awaited: slices.Sorted(maps.Keys(l.awaited)),
 		Tables: slices.SortedFunc(maps.Values(l.byName), func(a, b *catalogv1.ListedTable) int { return strings.Compare(a.Name, b.Name) }),
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.past)) {
@@ -167,6 +167,9 @@ func compress(mark []byte, stored *catalogv1.AllowList) ([]byte, error) {
 	return encoded.Bytes(), err
 }
 
+// RecordedTS returns when a command recorded the tables, or 0.
+func (r *Rules) RecordedTS() uint64 { return r.list.recordedTS }
+
 // SettledTS returns the time up to which a command has settled the DDLs. Check concerns only later ones.
 func (r *Rules) SettledTS() uint64 { return r.list.ts }
 
@@ -204,8 +207,8 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 	}
 	name := nameOf(table)
 	own := r.list.byName[name]
-	if own != nil && isToolsTable(name) && !r.singlesOut(name) && !r.isSameTable(own, table) {
-		own = nil
+	if own != nil && own.Id != table.Id && isToolsTable(name) && !r.singlesOut(name) && (!own.Listed || own.Waits != "" || r.withholdsOriginalOf(name)) {
+		own = nil // A tool uses its names again.
 	}
 	original := r.list.byName[r.originalOf(name)]
 	if original == nil || own.GetListed() || own != nil && r.tables().Spells(splitName(name)) {
@@ -221,11 +224,11 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 	return entry
 }
 
-// isSameTable reports whether an entry under a tool's name is for that table, and not for an earlier one.
-// A truncation changes the id and no column, but a tool's next shadow table may have the same columns too.
-func (r *Rules) isSameTable(entry *catalogv1.ListedTable, table *fairfeedv1.Table) bool {
-	mayBeShadow := shadow.MatchString(entry.Name) && r.originalOf(entry.Name) != ""
-	return entry.Id == table.Id || entry.Listed && !mayBeShadow && slices.Equal(columnNames(recorded(entry)), columnNames(table))
+// withholdsOriginalOf reports whether a tool would fill a table of that name with what the rules of that name would not withhold.
+func (r *Rules) withholdsOriginalOf(name tableName) bool {
+	return findOriginal(name, func(original tableName) bool {
+		return r.excludes(original) || !within(only(r.named(original), (*rule).narrows), r.named(name)) || narrowsMore(cmp.Or(r.list.byName[original], noEntry))
+	}) != ""
 }
 
 func union(a, b []string) []string {
@@ -247,12 +250,26 @@ func (v view) record() *catalogv1.ListedTable {
 	for _, partition := range v.table.GetPartitioning().GetPartitions() {
 		entry.PartitionSteps, previous = append(entry.PartitionSteps, partition.Id-previous), partition.Id
 	}
-	if len(v.leftOut()) > 0 && !v.keysOnly || entry.Listed && isToolsTable(v.name) {
-		for _, column := range v.table.Columns {
-			entry.Columns = append(entry.Columns, &catalogv1.ListedColumn{Id: column.Id, Name: column.Name})
-		}
+	if entry.Tested = listedColumns(v.tested()); len(v.leftOut()) > 0 && !v.keysOnly {
+		entry.Columns = listedColumns(v.table.Columns)
 	}
 	return entry
+}
+
+func listedColumns(columns []*fairfeedv1.Column) (listed []*catalogv1.ListedColumn) {
+	for _, column := range columns {
+		listed = append(listed, &catalogv1.ListedColumn{Id: column.Id, Name: column.Name})
+	}
+	return listed
+}
+
+// testsAsRecorded reports whether the conditions of v, which an entry has recorded, would test just the same columns of a table.
+func (v view) testsAsRecorded(table *fairfeedv1.Table) bool {
+	return !slices.ContainsFunc(v.testedIn(table), func(column *fairfeedv1.Column) bool {
+		return !slices.ContainsFunc(v.entry.Tested, func(had *catalogv1.ListedColumn) bool {
+			return had.Id == column.Id && strings.EqualFold(had.Name, column.Name)
+		})
+	})
 }
 
 // recorded returns the table that an entry has recorded.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"regexp"
@@ -50,6 +51,8 @@ type modelValue struct {
 	tenant int64
 	// isDeleted says that SQL has deleted its row, so that only a flashback brings it back.
 	isDeleted bool
+	// lentTS is when an exchange last took it from a table that withheld it. No answer to that stop counts for it.
+	lentTS uint64
 }
 
 // release ends some of its places.
@@ -94,7 +97,7 @@ func (r modelRules) withholds(at place) (kinds []string) {
 		}
 		switch items := strings.Split(body, ", "); {
 		case table != at.table:
-		case body == "tenant = 1" && at.tenant != 1:
+		case body == "tenant = 1" && at.tenant != 1, body == "tenant = 2" && at.tenant != 2:
 			kinds = append(kinds, "where")
 		case slices.Contains(items, "!"+at.column) || slices.Contains(items, "!"+at.column+"*"):
 			kinds = append(kinds, "column")
@@ -118,10 +121,13 @@ var modelToolsName = regexp.MustCompile(`\._\w+_(new|old|gho|del)$`)
 
 func isModelTools(name string) bool { return modelToolsName.MatchString(name) }
 
+func (r modelRules) admits(name string) bool {
+	return slices.ContainsFunc(r.NewTables, func(rule string) bool { return matches(rule, name) && (rule != "*.*" || r.follows(name)) })
+}
+
 // permits reports whether the rules themselves allow a table of that name.
 func (r modelRules) permits(name string) bool {
-	admits := func(rule string) bool { return matches(rule, name) && (rule != "*.*" || r.follows(name)) }
-	return r.follows(name) && !r.needsList() || slices.Contains(r.Tables, name) || !isModelTools(name) && slices.ContainsFunc(r.NewTables, admits) ||
+	return r.follows(name) && !r.needsList() || slices.Contains(r.Tables, name) || !isModelTools(name) && r.admits(name) ||
 		slices.ContainsFunc(slices.Concat(r.Columns, r.Where), func(rule string) bool { return strings.HasPrefix(rule, name+":") })
 }
 
@@ -144,6 +150,10 @@ func (m *model) markAfter(former modelRules) {
 			v := m.values[value]
 			if v.life != 0 && (v.life != t.life || v.tenant != tenant) {
 				v.movedTS = m.now()
+			}
+			if lender := m.findLife(m.now()-1, v.life); v.life != t.life && m.states[m.now()].isExchange && lender != nil &&
+				len(m.spec.withholds(place{table: lender.fullName(), column: column, tenant: tenant})) > 0 {
+				v.lentTS = m.now()
 			}
 			v.life, v.tenant = t.life, tenant
 			at := place{table: t.fullName(), column: column, tenant: tenant}
@@ -168,18 +178,39 @@ func (m *model) markAfter(former modelRules) {
 	}
 }
 
-// markPast makes secret the values that stood, at any time, under a name that a command's new rules withhold.
+// markPast makes secret the values that stood, at any time, under a name that a command's new rules withhold,
+// or in a table and a column that have such names now. A column that has gone keeps its last name.
 func (m *model) markPast(former modelRules) {
-	for ts := m.horizon; ts < m.now(); ts++ {
+	if slices.Equal(former.Tables, m.spec.Tables) && slices.Equal(former.Columns, m.spec.Columns) && slices.Equal(former.Where, m.spec.Where) {
+		return
+	}
+	known := make(map[place][]string)
+	newly := func(at place) []string {
+		kinds, isKnown := known[at]
+		if !isKnown && len(former.withholds(at)) == 0 {
+			kinds = m.spec.withholds(at)
+		}
+		known[at] = kinds
+		return kinds
+	}
+	lastNames := make(map[string]string)
+	for ts := m.now(); ts >= m.horizon; ts-- {
 		for _, t := range m.states[ts].tables {
+			for _, column := range t.ownColumns() {
+				lastNames[fmt.Sprint(t.life, column.Comment)] = cmp.Or(lastNames[fmt.Sprint(t.life, column.Comment)], column.Name)
+			}
+			if ts == m.now() {
+				continue
+			}
+			now := m.findLife(m.now(), t.life)
 			t.cells(func(column string, tenant, value int64) {
-				at := place{table: t.fullName(), column: column, tenant: tenant, since: ts, until: ts + 1}
-				before := former.withholds(at)
+				at := place{table: t.fullName(), column: column, tenant: tenant}
 				// A list or a condition means the columns that have those names now.
-				isMeant := func(kind string) bool {
-					return kind == "table" || kind == "column" || m.oddTS[t.life] <= ts
+				isSecret := slices.ContainsFunc(newly(at), func(kind string) bool { return kind == "table" || kind == "column" || m.oddTS[t.life] <= ts })
+				if !isSecret && now != nil && !m.movesTenant && !isModelTools(now.fullName()) {
+					isSecret = len(newly(place{table: now.fullName(), column: lastNames[fmt.Sprint(t.life, t.column(column).Comment)], tenant: tenant})) > 0
 				}
-				if len(before) == 0 && slices.ContainsFunc(m.spec.withholds(at), isMeant) {
+				if at.since, at.until = ts, ts+1; isSecret {
 					m.values[value].places = append(m.values[value].places, at)
 				}
 			})
@@ -193,7 +224,8 @@ var modelShadows = strings.NewReplacer("_a_new", "a", "_users_gho", "users")
 
 // mayTake reports whether SQL makes a value public by copying it to a table of that name.
 func (m *model) mayTake(name string) bool {
-	return m.isGranted(name) || !m.spec.StopsAtSwaps && m.isGranted(modelShadows.Replace(name))
+	original, isLeftover := strings.CutSuffix(name, "._users_del")
+	return m.isGranted(name) || isLeftover && m.spec.admits(original+".users") || !m.spec.StopsAtSwaps && m.isGranted(modelShadows.Replace(name))
 }
 
 func printedName(line string) string {
@@ -241,7 +273,11 @@ func (m *model) publishSinceStop(now *modelTable, from uint64) {
 		for _, t := range m.states[ts].tables {
 			if lives[t.life] || names[t.fullName()] {
 				lives[t.life], names[t.fullName()] = true, !isModelTools(t.fullName())
-				t.cells(func(_ string, _, value int64) { m.answered[[2]uint64{ts, uint64(value)}] = t.fullName() })
+				t.cells(func(_ string, _, value int64) {
+					if lentTS := m.values[value].lentTS; lentTS <= from || lentTS > ts {
+						m.answered[[2]uint64{ts, uint64(value)}] = t.fullName()
+					}
+				})
 			}
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,11 +44,25 @@ func (t *modelTable) clone() *modelTable {
 
 func (t *modelTable) fullName() string { return t.Database + "." + t.Name }
 
-func (t *modelTable) ownColumns() []*fairfeedv1.Column { return t.Columns[firstColumnID-1:] }
+// generatedName is that of a stored column which repeats the values of another. It is a table's last.
+const generatedName = "g"
 
-func (t *modelTable) addColumn(name string) {
+func (t *modelTable) ownColumns() []*fairfeedv1.Column {
+	if last := len(t.Columns) - 1; t.Columns[last].Name == generatedName {
+		return t.Columns[firstColumnID-1 : last]
+	}
+	return t.Columns[firstColumnID-1:]
+}
+
+// addColumn gives it a comment that no other column has, and that stays through a rename or a conversion.
+func (t *modelTable) addColumn(name string, ts uint64) *fairfeedv1.Column {
 	t.lastColumn++
-	t.Columns = append(t.Columns, &fairfeedv1.Column{Id: t.lastColumn, Name: name, Position: uint32(len(t.Columns)), Type: fairfeedv1.Column_INT, Nullable: true})
+	column := &fairfeedv1.Column{Id: t.lastColumn, Name: name, Position: uint32(len(t.Columns)), Type: fairfeedv1.Column_INT, Nullable: true}
+	column.Comment = strconv.FormatUint(ts<<16+uint64(t.lastColumn), 36)
+	if t.Columns = append(t.Columns, column); len(t.Columns) > 1 && t.Columns[len(t.Columns)-2].Name == generatedName {
+		slices.Reverse(t.Columns[len(t.Columns)-2:])
+	}
+	return column
 }
 
 func (t *modelTable) column(name string) *fairfeedv1.Column {
@@ -95,6 +111,8 @@ func (t *modelTable) rewrite(ids map[int64]int64) {
 type modelState struct {
 	tables []*modelTable
 	step   Step
+
+	isExchange bool
 }
 
 type modelStore struct {
@@ -109,7 +127,23 @@ type modelStore struct {
 	// By life: when a table last had a DDL that moves values to other names or tables, or drops it, and when it last lost a column.
 	oddTS, droppedColumnTS map[int64]uint64
 	// movesTenant lets DDLs give that name to another column.
-	movesTenant bool
+	movesTenant, isRich bool
+	// leftOut has a bit for each kind of step, DDL and rule that this history seldom has.
+	leftOut [3]uint64
+}
+
+const (
+	ofStep = iota
+	ofDDL
+	ofRule
+)
+
+func (s *modelStore) drawKind(of, kinds int) int {
+	kind := s.IntN(kinds)
+	for tries := 0; s.leftOut[of]>>kind&1 == 1 && tries < 4; tries++ {
+		kind = s.IntN(kinds)
+	}
+	return kind
 }
 
 func pick[T any](s *modelStore, all []T) T { return all[s.IntN(len(all))] }
@@ -146,7 +180,7 @@ func (s *modelStore) drawName(t *modelTable) bool {
 func (s *modelStore) newTable(columns []string, partitioned bool) *modelTable {
 	t := &modelTable{Table: &fairfeedv1.Table{Id: s.newID()}, life: s.lastID, rows: make(map[int64][]modelRow)}
 	for _, name := range append([]string{"id", "tenant"}, columns...) {
-		t.addColumn(name)
+		t.addColumn(name, s.now())
 	}
 	if partitioned {
 		t.Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: s.newID()}}}
@@ -191,7 +225,7 @@ func (s *modelStore) commitAll(what string, tables []*modelTable) {
 	for _, c := range step.Changes {
 		what += fmt.Sprintf("; %s > %s", sketchOf(c.Before), sketchOf(c.After))
 	}
-	s.states, s.log = append(s.states, modelState{tables, step}), append(s.log, fmt.Sprint(step.TS, " ", what))
+	s.states, s.log = append(s.states, modelState{tables, step, strings.HasPrefix(what, "exchange")}), append(s.log, fmt.Sprint(step.TS, " ", what))
 }
 
 func (s *modelStore) noteKind(what string, c *fairfeedv1.TableChange, tables []*modelTable) {
@@ -218,7 +252,7 @@ func sketchOf(t *fairfeedv1.Table) (text string) {
 		text = " tenant=1"
 	}
 	for _, column := range t.Columns[firstColumnID-1:] {
-		text += fmt.Sprintf(" %s=%d", column.Name, column.Id)
+		text += fmt.Sprintf(" %s=%d", column.Name, column.Id) + column.GeneratedExpression
 	}
 	return fmt.Sprint(t.Database, ".", t.Name, schema.PhysicalIDs(t), text)
 }
@@ -234,11 +268,33 @@ func (s *modelStore) trail(from, to uint64) Trail {
 	return TrailOf(append(steps, Step{TS: to})...)
 }
 
-// alter makes one random change of a table's columns.
+// alter makes a random change of a table's columns.
 func (s *modelStore) alter(t *modelTable) {
-	t, own, name := t.clone(), t.ownColumns(), pick(s, modelColumns)
-	column := t.column(pick(s, own).Name)
+	t = t.clone()
+	if own := t.ownColumns(); s.isRich && s.IntN(4) == 0 { // One statement drops a column and adds another.
+		dropped, name := pick(s, own), pick(s, modelColumns)
+		if t.column(name) == nil && !t.generatesFrom(dropped) {
+			t.addColumn(name, s.now())
+			t.Columns = slices.DeleteFunc(t.Columns, func(c *fairfeedv1.Column) bool { return c == dropped })
+		}
+	} else {
+		s.alterColumn(t)
+	}
+	if !proto.Equal(t.Table, s.findLife(s.now(), t.life).Table) || !s.isRich {
+		s.commit("alter", nil, t)
+	}
+}
+
+func (t *modelTable) generatesFrom(column *fairfeedv1.Column) bool {
+	return column != nil && t.column(generatedName).GetGeneratedExpression() == column.Name
+}
+
+func (s *modelStore) alterColumn(t *modelTable) {
+	own, name := t.ownColumns(), pick(s, modelColumns)
+	column := pick(s, own)
 	switch taken, kind := t.column(name), s.IntN(5); {
+	case t.generatesFrom(column) || t.generatesFrom(taken): // TiDB would refuse to alter that one.
+		t.Columns = t.Columns[:len(t.Columns)-1]
 	case s.movesTenant && s.IntN(2) == 0:
 		t.Columns[0].Name, t.Columns[1].Name = t.Columns[1].Name, t.Columns[0].Name
 	case kind == 0 && len(own) > 1:
@@ -258,9 +314,8 @@ func (s *modelStore) alter(t *modelTable) {
 	case kind == 2:
 		column.Name = name
 	default:
-		t.addColumn(name)
+		t.addColumn(name, s.now())
 	}
-	s.commit("alter", nil, t)
 }
 
 // renumber truncates or repartitions a table.
@@ -280,7 +335,9 @@ func (s *modelStore) renumber(t *modelTable, keepsRows bool) {
 
 // exchange does nothing unless TiDB would allow it.
 func (s *modelStore) exchange(partitioned, whole *modelTable) {
-	sameColumn := func(a, b *fairfeedv1.Column) bool { return a.Id == b.Id && a.Name == b.Name }
+	sameColumn := func(a, b *fairfeedv1.Column) bool {
+		return a.Id == b.Id && a.Name == b.Name && a.GeneratedExpression == b.GeneratedExpression
+	}
 	if partitioned.Partitioning == nil || whole.Partitioning != nil || !slices.EqualFunc(partitioned.Columns, whole.Columns, sameColumn) {
 		return
 	}
@@ -297,7 +354,7 @@ func (s *modelStore) exchange(partitioned, whole *modelTable) {
 func (s *modelStore) ddl() {
 	t, other := pick(s, s.tables()), pick(s, s.tables())
 	a, b := t.clone(), other.clone()
-	switch s.IntN(16) {
+	switch s.drawKind(ofDDL, 16) {
 	case 0:
 		if len(s.tables()) > 2 {
 			s.dropped = append(s.dropped, t)

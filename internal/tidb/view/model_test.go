@@ -6,11 +6,12 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"regexp"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
@@ -25,13 +26,29 @@ var (
 	firstSeed = flag.Uint64("first-history", 1, "the seed of the first")
 )
 
-// firstMovingSeed begins the histories in which the name that conditions test may go to another column.
-const firstMovingSeed = 100_000_000
+// A seed always plays the same history, so each further kind of step has seeds of its own.
+const (
+	// From firstMovingSeed on, the name that conditions test may go to another column.
+	firstMovingSeed = 100_000_000
+	// From firstRichSeed on, there are generated columns, a second condition and ALTERs of several columns.
+	// Each history leaves out about half of the kinds of step, so that the others meet more often.
+	firstRichSeed = 200_000_000
+)
+
+const stepsPerHistory = 40
+
+// script has the generator's state at each step of a history, so that some can be left out and the others stay as they were.
+type script struct {
+	draws   []rand.PCG
+	skipped map[int]bool
+}
 
 type model struct {
 	modelStore
-	fatalf func(format string, args ...any)
+	steps  int
 	seed   uint64
+	source *rand.PCG
+	*script
 	values []*modelValue
 	// granted has the names that have been printed, or that a printed table has had since.
 	granted      map[string]bool
@@ -54,10 +71,33 @@ type model struct {
 	// seekTS is the time of the last seek, and lostTS of the last command after lost history.
 	seekTS, lostTS uint64
 	counts         map[string]int
+	// lag is how many of ten reads do not happen.
+	lag            int
+	listsGenerated bool
 }
 
 func (m *model) failf(format string, args ...any) {
-	m.fatalf("with -first-history %d -histories 1: %s\n%s", m.seed, fmt.Sprintf(format, args...), strings.Join(m.log, "\n"))
+	if m.rules != nil && m.rules.list != nil {
+		stored := m.rules.list.proto()
+		m.log = append(m.log, fmt.Sprint("   verdicts: ", stored.Verdicts))
+		for _, entry := range stored.Tables {
+			if narrowsMore(entry) {
+				m.log = append(m.log, fmt.Sprint("   entry: ", entry))
+			}
+		}
+	}
+	panic(failure{format, fmt.Sprintf("with -first-history %d -histories 1: %s\n%s", m.seed, fmt.Sprintf(format, args...), strings.Join(m.log, "\n"))})
+}
+
+type failure struct{ kind, text string }
+
+// skips begins a step, and reports whether it is left out.
+func (m *model) skips() bool {
+	if m.steps++; m.steps > len(m.draws) {
+		m.draws = append(m.draws, *m.source)
+	}
+	*m.source = m.draws[m.steps-1]
+	return m.skipped[m.steps-1]
 }
 
 // fill writes rows, with new values or else with copies of another table's.
@@ -95,13 +135,19 @@ func (m *model) fill(t, source *modelTable, isTools bool) {
 func (m *model) create(like *modelTable, name string) *modelTable {
 	columns := []string{"p", "s"}
 	if like != nil {
-		columns = columnNames(like.Table)[firstColumnID-1:]
+		columns = columnNames(&fairfeedv1.Table{Columns: like.ownColumns()})
 	} else if m.IntN(2) == 0 {
 		columns = slices.Clone(modelColumns)
 		m.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
 		columns = columns[:1+m.IntN(3)]
 	}
 	t := m.newTable(columns, m.IntN(3) == 0)
+	if m.isRich && like != nil && like.column(generatedName) != nil {
+		t.addColumn(generatedName, m.now()).GeneratedExpression = like.column(generatedName).GeneratedExpression
+	} else if m.isRich && like == nil && m.IntN(5) == 0 {
+		source := pick(&m.modelStore, t.ownColumns()).Name
+		t.addColumn(generatedName, m.now()).GeneratedExpression = source
+	}
 	if m.drawName(t); name != "" {
 		t.Database, t.Name, _ = strings.Cut(name, ".")
 	}
@@ -125,7 +171,7 @@ func (m *model) onlineAlter() {
 		!m.names(shadowName) && !m.names(t.Database+"."+oldName)
 	m.fill(m.create(t, shadowName), t, !m.names(shadowName))
 	if shadow := m.find(shadowName).clone(); onlyAdds {
-		shadow.addColumn(fmt.Sprint("n", m.now()))
+		shadow.addColumn(fmt.Sprint("n", m.now()), m.now())
 		m.commit("alter", nil, shadow)
 	} else {
 		m.alter(shadow)
@@ -145,7 +191,7 @@ func (m *model) onlineAlter() {
 
 // play lets the store take a step.
 func (m *model) play() {
-	switch before := m.now(); m.IntN(13) {
+	switch before := m.now(); m.drawKind(ofStep, 13) {
 	case 0:
 		if t := m.create(nil, ""); t != nil {
 			m.fill(t, nil, false)
@@ -220,8 +266,12 @@ func (m *model) shown(stream *Stream, t *modelTable, ids []int64) (values []int6
 	for _, id := range ids {
 		for _, r := range t.rows[id] {
 			value := binary.AppendVarint(append(binary.AppendVarint([]byte{8, 2, 8, 2, 8}, tenantID), 8), r.tenant)
-			for _, column := range t.ownColumns() {
-				value = binary.AppendVarint(append(binary.AppendVarint(append(value, 8), column.Id), 8), r.values[column.Id])
+			for _, column := range t.Columns[firstColumnID-1:] {
+				source := cmp.Or(t.column(column.GeneratedExpression), column)
+				if m.listsGenerated { // A stored column that is asked for by name is sent, whatever it is made from.
+					source = column
+				}
+				value = binary.AppendVarint(append(binary.AppendVarint(append(value, 8), column.Id), 8), r.values[source.Id])
 			}
 			key := []byte(row.Range(id).Start + "\x80\x00\x00\x00\x00\x00\x00\x01")
 			encoded = change.Append(encoded, &change.Change{Key: key, Value: value, Op: fairfeedv1.Change_PUT})
@@ -277,7 +327,7 @@ func (m *model) reach(ts uint64) {
 	}
 	trail := m.trail(ts, m.rules.SettledTS())
 	list := must(must(m.rules.Extend(trail)).Encode())
-	if fromLess := must(must(m.rules.Extend(near(trail, m.rules))).Encode()); !slices.Equal(fromLess, list) {
+	if m.triesReach() && !slices.Equal(must(must(m.rules.Extend(near(trail, m.rules))).Encode()), list) {
 		m.failf("it extends the list differently with only the tables in reach")
 	}
 	m.store(m.spec.Spec, list)
@@ -382,8 +432,11 @@ func (m *model) command(given Spec, from uint64) error {
 		rules = must(Propose(spec))
 	}
 	resolved, err := rules.Resolve(m.trail(start, m.now()), command)
-	if fromLess, other := rules.Resolve(near(m.trail(start, m.now()), rules, cmp.Or(m.rules, rules)), command); fmt.Sprint(fromLess, other) != fmt.Sprint(resolved, err) {
-		m.failf("with only the tables in reach, %q gives %v (%v), and not %v (%v)", given.Tables, fromLess, other, resolved, err)
+	if m.triesReach() {
+		fromLess, other := rules.Resolve(near(m.trail(start, m.now()), rules, cmp.Or(m.rules, rules)), command)
+		if !reflect.DeepEqual(fromLess, resolved) || fmt.Sprint(other) != fmt.Sprint(err) {
+			m.failf("with only the tables in reach, %q gives %v (%v), and not %v (%v)", given.Tables, fromLess, other, resolved, err)
+		}
 	}
 	m.log = append(m.log, fmt.Sprintf("   from %d to %d, command %q %q %q %q: %q %q %q %v",
 		m.position, from, given.Tables, given.Columns, given.Where, given.NewTables, resolved.NewlySent, resolved.NewlyWaiting, resolved.LeftOut, err))
@@ -394,6 +447,7 @@ func (m *model) command(given Spec, from uint64) error {
 		m.failf("a seek sends more")
 	}
 	former := m.spec
+	m.listsGenerated = m.listsGenerated || strings.Contains(fmt.Sprint(spec.Columns), ", "+generatedName)
 	m.store(spec, resolved.List)
 	m.spec.ts, m.read = m.now(), make(map[[2]uint64]bool)
 	m.specs = append(m.specs, m.spec)
@@ -418,8 +472,14 @@ func (m *model) command(given Spec, from uint64) error {
 	}
 	m.position, m.observedTS, m.counts["commands"] = from, m.now(), m.counts["commands"]+1
 	m.checkPresent(m.now())
+	if err := m.rules.CheckRecord(m.trail(m.now(), m.now())); err != nil {
+		m.failf("the tables differ from the command's own record of them")
+	}
 	return nil
 }
+
+// triesReach is true of every history of a short run. A long one gains more from further histories.
+func (m *model) triesReach() bool { return *histories <= 1000 || m.seed/64%8 == 0 }
 
 // near returns a trail that begins with no more tables than Reach asks for.
 func near(trail Trail, all ...*Rules) Trail {
@@ -448,8 +508,11 @@ func near(trail Trail, all ...*Rules) Trail {
 func (m *model) drawRules() (given Spec) {
 	s := &m.modelStore
 	table := pick(s, m.tables())
+	if m.isRich && m.IntN(4) == 0 { // It may name what has since been renamed or dropped.
+		table = pick(s, m.states[m.now()-m.Uint64N(min(m.now(), 6))].tables)
+	}
 	name, column := table.fullName(), pick(s, table.ownColumns()).Name
-	switch m.IntN(14) {
+	switch m.drawKind(ofRule, 14) {
 	case 12:
 		given.Tables = []string{pick(s, []string{"!shop.c*", "!shop._*", "-shop.c*"})}
 	case 13:
@@ -472,6 +535,9 @@ func (m *model) drawRules() (given Spec) {
 		given.Columns = []string{name + ": id, tenant, " + column}
 	case 9:
 		given.Where = []string{pick(s, []string{name + ": ", name + ": ", ""}) + "tenant = 1"}
+		if m.isRich && m.IntN(3) == 0 {
+			given.Where[0] = strings.Replace(given.Where[0], "= 1", "= 2", 1)
+		}
 	case 10:
 		given.Columns, given.Where = []string{name + ": *"}, []string{name + ":"}
 	default:
@@ -536,8 +602,11 @@ func (m *model) run() {
 		m.fill(m.create(nil, name), nil, false)
 	}
 	for range m.IntN(5) {
-		m.play()
+		if !m.skips() {
+			m.play()
+		}
 	}
+	m.skips()
 	given := Spec{Tables: pick(&m.modelStore, [][]string{{"shop.*"}, {"shop.*"}, {"*.*"}, {"shop.a", "shop.users"}})}
 	for range 1 + m.IntN(3) {
 		more := m.drawRules()
@@ -558,9 +627,16 @@ func (m *model) run() {
 		}
 		given.Tables = append(given.Tables, advice[1]+"."+advice[2])
 	}
-	for range 40 {
+	for range stepsPerHistory {
+		if m.skips() {
+			continue
+		}
 		isLost := m.position < m.horizon
 		switch kind := m.IntN(40); {
+		case kind >= 30 && kind < 30+m.lag && !isLost:
+			if kind%2 == 0 {
+				_ = m.command(m.drawRules(), m.position)
+			}
 		case kind < 22:
 			m.play()
 			m.observe()
@@ -585,41 +661,86 @@ func (m *model) run() {
 	m.counts["commits"] += len(m.states)
 }
 
-func playHistory(seed uint64, counts map[string]int, fatalf func(string, ...any)) {
-	m := &model{fatalf: fatalf, seed: seed, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
+// playScript returns how a history fails, if it does.
+func playScript(seed uint64, script *script, counts map[string]int) (failed failure) {
+	m := &model{seed: seed, script: script, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
 	m.owed, m.answered = make(map[[2]uint64]bool), make(map[[2]uint64]string)
 	m.sentLives, m.hasWaited, m.narrowedTS = make(map[int64]bool), make(map[string]bool), make(map[int64]uint64)
 	m.oddTS, m.droppedColumnTS, m.flashbacks = make(map[int64]uint64), make(map[int64]uint64), make(map[uint64]bool)
-	m.Rand, m.movesTenant = rand.New(rand.NewPCG(seed, 59)), seed >= firstMovingSeed
+	m.source, m.movesTenant, m.isRich = rand.NewPCG(seed, 59), seed >= firstMovingSeed && seed < firstRichSeed, seed >= firstRichSeed
+	if m.Rand = rand.New(m.source); m.isRich {
+		m.leftOut, m.lag = [3]uint64{m.Uint64(), m.Uint64(), m.Uint64()}, m.IntN(10)
+	}
+	defer func() {
+		switch problem := recover().(type) {
+		case nil:
+		case failure:
+			failed = problem
+		default:
+			failed = failure{"panic", fmt.Sprintf("with -first-history %d -histories 1: %v\n%s\n%s", seed, problem, strings.Join(m.log, "\n"), debug.Stack())}
+		}
+	}()
 	m.run()
+	return failure{}
+}
+
+// playHistory reports a failure with as few of its steps as will show it.
+func playHistory(t *testing.T, seed uint64, counts map[string]int) {
+	script := &script{skipped: make(map[int]bool)}
+	failed := playScript(seed, script, counts)
+	for shrinks := failed.kind != ""; shrinks; {
+		shrinks = false
+		for step := range slices.Backward(script.draws) {
+			if script.skipped[step] {
+				continue
+			}
+			script.skipped[step] = true
+			shorter := playScript(seed, script, make(map[string]int))
+			if script.skipped[step] = shorter.kind == failed.kind; script.skipped[step] {
+				failed, shrinks = shorter, true
+			}
+		}
+	}
+	if failed.kind != "" {
+		t.Error(failed.text)
+	}
 }
 
 func TestHistoriesThatOnceLeaked(t *testing.T) {
 	t.Parallel()
 	for name, seed := range map[string]uint64{
-		"a new rule hides what an inherited one did":       541,
-		"a leftover table has a rule of its own":           1208,
-		"a tool's name has waited for an earlier table":    3409,
-		"an exclusion that was a pattern becomes a name":   5141,
-		"a leftover table lives on under another name":     20525,
-		"a table comes to look like a listed one":          26585,
-		"a partition goes out and back behind a stop":      33506,
-		"a former list has a tool's name with no terms":    1023091,
-		"a tool uses a listed name again":                  1030196,
-		"a flashback keeps a column's question open":       1051145,
-		"an answer also widens a lender's rule":            2043964,
-		"a table with a tool's name takes another's":       2007189,
-		"a column is renamed behind a stop":                2053677,
-		"a table is recovered behind a stop":               2054543,
-		"a column has an excluded name behind a stop":      2066314,
-		"a tool renames a column back behind a stop":       2068429,
-		"a table is altered under a shadow table's name":   2071545,
-		"a column stays out for a name that it has had":    3011085,
-		"a table gets the name of another's leftover":      3029393,
-		"a sent table is renamed to a shadow table's name": 525,
-		"a listed table has a shadow table's name":         firstMovingSeed + 124,
+		"a new rule hides what an inherited one did":         541,
+		"a leftover table has a rule of its own":             1208,
+		"a tool's name has waited for an earlier table":      3409,
+		"an exclusion that was a pattern becomes a name":     5141,
+		"a leftover table lives on under another name":       20525,
+		"a table comes to look like a listed one":            26585,
+		"a partition goes out and back behind a stop":        33506,
+		"a former list has a tool's name with no terms":      1023091,
+		"a tool uses a listed name again":                    1030196,
+		"a flashback keeps a column's question open":         1051145,
+		"an answer also widens a lender's rule":              2043964,
+		"a table with a tool's name takes another's":         2007189,
+		"a column is renamed behind a stop":                  2053677,
+		"a table is recovered behind a stop":                 2054543,
+		"a column has an excluded name behind a stop":        2066314,
+		"a tool renames a column back behind a stop":         2068429,
+		"a table is altered under a shadow table's name":     2071545,
+		"a column stays out for a name that it has had":      3011085,
+		"a table gets the name of another's leftover":        3029393,
+		"a sent table is renamed to a shadow table's name":   525,
+		"a listed table has a shadow table's name":           firstMovingSeed + 124,
+		"a flashback brings back a column, which is renamed": firstRichSeed + 2564,
+		"a table gets a shadow's terms behind a stop":        firstRichSeed + 21595,
 	} {
-		t.Run(name, func(t *testing.T) { playHistory(seed, make(map[string]int), t.Fatalf) })
+		t.Run(name, func(t *testing.T) { playHistory(t, seed, make(map[string]int)) })
+	}
+}
+
+func TestRichHistoriesLeakNothingAndMissNoTable(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(1000) {
+		playHistory(t, firstRichSeed+seed, make(map[string]int))
 	}
 }
 
@@ -630,10 +751,11 @@ func TestAConditionThatMovesLeaksNothing(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		playHistory(firstMovingSeed+seed, make(map[string]int), t.Fatalf)
+		playHistory(t, firstMovingSeed+seed, make(map[string]int))
 	}
 }
 
+// A million take about ten minutes on 32 cores: go test ./internal/tidb/view -run RandomHistories -timeout 0 -histories 1000000 -first-history N.
 func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 	lanes := uint64(runtime.GOMAXPROCS(0))
 	for lane := range lanes {
@@ -641,15 +763,7 @@ func TestRandomHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 			t.Parallel()
 			counts := make(map[string]int)
 			for seed := *firstSeed + lane; seed < *firstSeed+uint64(*histories); seed += lanes {
-				// A history that fails ends only its own goroutine, so that the lane plays on.
-				var history sync.WaitGroup
-				history.Go(func() {
-					playHistory(seed, counts, func(format string, args ...any) {
-						t.Errorf(format, args...)
-						runtime.Goexit()
-					})
-				})
-				history.Wait()
+				playHistory(t, seed, counts)
 			}
 			t.Log(counts)
 		})

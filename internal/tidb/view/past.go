@@ -99,7 +99,7 @@ func (s *resolver) fateOf(v *version) *fate {
 		s.inheritFate(v, f)
 	}
 	f.isExcluded = f.isExcluded || s.rules.excludes(is.name) && !s.Former.bars(is.name) || s.rules.excludesByName(is.name) && !s.Former.excludesByName(is.name)
-	if f.addNew(s.Former.byName(v.table), s.rules.byName(v.table)); narrowsMore(is.entry) || is.shadowOf != "" {
+	if f.addNew(s.Former.byName(v.table), s.rules.byName(v.table)); narrowsMore(is.entry) || is.ruledAs() != is.name {
 		f.addNew(s.Former.under(v.table, is.entry), is)
 	}
 	for _, name := range f.tables { // A column that has gone is judged by the table's later names too.
@@ -167,8 +167,17 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 		if follow(next, asAltered); next.isRestored {
 			hide(next, asRestored)
 		}
+		for later := next.next; later != nil; later = later.next { // A flashback may bring back what next has lost.
+			for i := 0; later.isRestored && i < len(v.table.Columns); i++ {
+				name := strings.ToLower(v.table.Columns[i].Name)
+				f.hidden[name] = f.hidden[name] || hasColumn(later.table, v.table.Columns[i], asRestored) && s.fateOf(later).hidden[name]
+			}
+		}
 	} else if next != nil {
 		narrow(next, asAltered)
+	} else if v.namesake != nil { // Statuses name what a replay lacks, and so cannot tell the two apart.
+		f.isExcluded = s.fateOf(v.namesake).isExcluded
+		narrow(v.namesake, asCopied)
 	}
 	if v.replacement != nil {
 		f.isExcluded = f.isExcluded || s.fateOf(v.replacement).isExcluded
@@ -249,8 +258,10 @@ func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool
 	if v.followed != nil && ts >= former.list.ts {
 		was = former.under(v.table, v.followed)
 	}
+	showsLent := false
 	if heir := s.answerTo(v); heir.table != nil {
-		was, isAnswered = s.answered(v, heir), true
+		answered := s.answered(v, heir)
+		was, isAnswered, showsLent = answered, true, len(v.stop.lent) > 0 && answered.reveals(was) != ""
 	}
 	if !was.allowed && was.past == nil && was.entry.Waits == "" && !former.withholds && ts >= former.list.openTS {
 		was.allowed = true // It was only not followed.
@@ -258,6 +269,12 @@ func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool
 	if p = was.verdict(); p.table == tableUnseen && s.givesByName(was.name) && s.named[was.name].until != 0 {
 		p.table, p.lacks = tableAllowed, filter.Without(p.lacks, []string{spell(was.name)})
 		s.NewlySent = append(s.NewlySent, spell(was.name)+lastChanges)
+	}
+	if isAnswered && isToolsTable(was.name) && narrowsMore(was.entry) { // It has the terms of the table that a tool would mean.
+		p.lacks = union(p.lacks, []string{spell(was.name)})
+	}
+	if showsLent {
+		p.hiddenIDs, p.lacks = v.stop.lent, union(p.lacks, []string{someRows + spell(was.name)})
 	}
 	if p.table == tableAllowed && s.given != nil {
 		p = s.mend(v, p, isAnswered && v.stop.retests)

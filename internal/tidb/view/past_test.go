@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
@@ -200,11 +199,63 @@ func TestRulesThatHaveGoneNarrowUntilTheirTimeIsCollected(t *testing.T) {
 	}
 }
 
-func TestATruncationOfAListedTableWithAShadowsNameStopsNoStream(t *testing.T) {
-	steps := stepsOf("> 1 t a, > 2 _t_new y; 2 _t_new y > 3 _t_new y")
-	rules := must(played("", steps[:1], "1 ||!shop.tmp*"))
-	steps[1].TS = rules.SettledTS() + 1
-	testtool.KnownIssue(t, "tools-names-stop-ordinary-ddl", rules.Check(steps[1]))
+func TestOrdinaryDDLOfATableWithAToolsNameStopsNoStream(t *testing.T) {
+	const (
+		tables = "> 1 t a b, > 2 _t_new y, > 3 _load_new z"
+		swap   = "> 4 _t_gho a b; 1 t a b > 1 _t_del a b, 4 _t_gho a b > 4 t a b; "
+	)
+	// The first rules have sent all the tables, so the command lists them.
+	for name, c := range map[string]struct{ first, tables, rules, later, want string }{
+		"truncated":                  {"", tables, "||!shop.tmp*", "2 _t_new y > 4 _t_new y", "_load_new(z) _t_new(y) t(a b)"},
+		"altered and truncated":      {"", tables, "||!shop.tmp*", "3 _load_new z > 3 _load_new z x; 3 _load_new z x > 4 _load_new z x", "_load_new(z x) _t_new(y) t(a b)"},
+		"made anew":                  {"", tables, "||!shop.tmp*", "3 _load_new z >; > 4 _load_new x", "_load_new(x) _t_new(y) t(a b)"},
+		"used for an excluded table": {"", tables, "||!shop.l*", "3 _load_new z >; > 4 load x; > 5 _load_new x", "_t_new(y) t(a b)"},
+		"a leftover is kept":         {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a; 1 _t_del a > 1 kept a", "kept(a) t(a)"},
+		"with its secret":            {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 kept a b", "stop"},
+		"a swap is undone":           {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
+		"disguised as a leftover":    {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "2 cards c > 2 _t_del c", "stop"},
+		"an unseen leftover":         {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
+		"that one, truncated":        {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
+	} {
+		steps := stepsOf(c.tables + "; > 9 yard.v a; " + c.later) // The command comes at the second.
+		if got := copyAfter(must(played(c.first, steps[:1], "1 "+c.rules)), steps); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestANarrowingHoldsForADroppedTableOfThatName(t *testing.T) {
+	steps := stepsOf("> 1 t a ssn; 1 t a ssn >; > 2 t a ssn; 2 t a ssn > 2 t a tax")
+	if sent, lacks := sentAt(must(played("", steps, "1 !tax")), steps, 1); sent != "t(a)" || lacks != "shop.t.ssn" {
+		t.Errorf("it sends %q, and lacks %q", sent, lacks)
+	}
+}
+
+func TestAListOfColumnsMustHaveAnEarlierTablesKey(t *testing.T) {
+	steps := stepsOf("> 1 t code b; 1 t code b >; > 2 t id b")
+	keyed := steps[0].Changes[0].After
+	keyed.Handle, keyed.Indexes = fairfeedv1.Table_INTEGER, []*fairfeedv1.Index{{Primary: true, Parts: []*fairfeedv1.Index_Part{{Column: "code"}}}}
+	if _, err := played("", steps, "1 shop.t: id, b"); err == nil || !strings.Contains(err.Error(), `cannot leave out "code"`) {
+		t.Errorf("it gives %v", err)
+	}
+	must(played("", steps, "1 shop.t: id, b, code"))
+}
+
+func TestAnAnswerSendsNoEarlierRowsOfAPartitionThatWasWithheld(t *testing.T) {
+	for staging, want := range map[string][]int64{"cards": {2}, "staging": nil} {
+		steps := stepsOf(fmt.Sprintf("> 1 t a b; > 2 %s a b; 1 t a b > 1 t a b, 2 %[1]s a b > 4 %[1]s a b", staging))
+		for id, table := range map[int64][]*fairfeedv1.Table{4: {steps[0].Changes[0].After, steps[2].Changes[0].Before}, 2: {steps[2].Changes[0].After}} {
+			for _, version := range table {
+				version.Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 3}, {Id: id}}}
+			}
+		}
+		rules, table := must(played("||!shop.c*", steps, "2 ||!shop.c*;shop.t")), steps[2].Changes[0].After
+		turn := &fairfeedv1.TableChange{Before: table, After: table}
+		rules.RewoundFrom(4).At(4).Amend(turn)
+		if v := rules.At(3).of(table); !v.sent || !slices.Equal(v.hiddenIDs(), want) || turn.Snapshot != (want != nil) {
+			t.Errorf("from %s it hides %v, and the command's turn is %v", staging, v.hiddenIDs(), turn)
+		}
+	}
 }
 
 // A flashback takes the last column id back, so the id that a column has now may have been another's.
@@ -217,15 +268,15 @@ func TestANarrowingGoesBackThroughAFlashback(t *testing.T) {
 }
 
 func TestAConditionThatMovedInLostHistoryKeepsItsTableWaiting(t *testing.T) {
-	spec := specOf("|shop.t: b = 0")
-	former := must(resolve(spec, Command{}, stepsOf("> 1 t a b")...))
-	now := Step{TS: 9, Changes: stepsOf("> 1 t b a")[0].Changes}
-	spec.List = must(former.Resolve(TrailOf(now, Step{TS: now.TS}), Command{Former: former, CheckedTS: 1})).List
-	var wrong error
-	if must(Parse(spec)).Sends(now.Changes[0].After) {
-		wrong = errors.New("it is sent, and another column is tested")
+	for table, isSent := range map[string]bool{"> 1 t b a": false, "> 1 t b": false, "> 1 t x b c": true} {
+		spec := specOf("|shop.t: b = 0")
+		former := must(resolve(spec, Command{}, stepsOf("> 1 t a b")...))
+		now := Step{TS: 9, Changes: stepsOf(table)[0].Changes}
+		resolved := must(former.Resolve(TrailOf(now, Step{TS: now.TS}), Command{Former: former, CheckedTS: 1}))
+		if spec.List = resolved.List; must(Parse(spec)).Sends(now.Changes[0].After) != isSent || (len(resolved.NewlyWaiting) == 0) != isSent {
+			t.Errorf("%s gives %+v", table, resolved)
+		}
 	}
-	testtool.KnownIssue(t, "condition-moves-in-lost-history", wrong)
 }
 
 func TestOnlyAnAnswerTakesAConditionToAnotherColumn(t *testing.T) {

@@ -56,8 +56,8 @@ type Resolution struct {
 type version struct {
 	table        *fairfeedv1.Table
 	since, until uint64
-	// It came from previous, and became next. replacement took its name.
-	previous, next, replacement *version
+	// It came from previous, and became next. replacement took its name, or namesake did after it was dropped.
+	previous, next, replacement, namesake *version
 	// isRestored says that a flashback has put it in place.
 	isRestored bool
 
@@ -121,7 +121,7 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 		return Resolution{}, err
 	}
 	l := s.makeList(awaited)
-	if err := s.checkRenamed(); err != nil {
+	if err := cmp.Or(s.checkRenamed(), s.checkPast()); err != nil {
 		return Resolution{}, err
 	}
 	l.isUpgraded = s.IsUpgraded || s.isSeek && s.Former.list.isUpgraded
@@ -205,6 +205,8 @@ func (s *resolver) take(step Step) {
 		}
 		if holder := holders[nameOf(c.After)]; holder != nil && holder != v.previous {
 			holder.replacement = v
+		} else if last := s.named[nameOf(c.After)]; last != nil && s.dropped[last.table.Id] == last && last.next == nil {
+			last.namesake = v
 		}
 	}
 	if step.TS > s.Former.list.ts {
@@ -236,7 +238,7 @@ func (s *resolver) was(table *fairfeedv1.Table) view {
 // inherit sets what the former rules would do with the version that a move makes.
 func (s *resolver) inherit(v *version, m move) {
 	former, reveals := s.Former, m.checkReveals()
-	if v.entry = m.byName.entry; reveals != nil || !m.byName.allowed || m.byName.shadowOf != "" {
+	if v.entry = m.byName.entry; reveals != nil || !m.byName.allowed || m.byName.ruledAs() != m.byName.name {
 		v.entry = m.heir.entry
 	} else if len(m.heir.entry.Aliases) > len(v.entry.Aliases) { // The rule that hides such a column too may go.
 		v.entry = terms(v.entry)
@@ -291,6 +293,10 @@ func (s *resolver) recall(v *version) {
 	switch {
 	case !former.withholds || former.excludes(now.name):
 	case self == nil && !s.HistoryLost && former.permits(now.name): // It is new, or the list had no room for it.
+	case isSame && now.allowed && (former.list.recordedTS != 0 || s.HistoryLost && s.given != nil) && !then.testsAsRecorded(v.table):
+		if v.entry.Waits = conditionMoved; now.sent {
+			s.NewlyWaiting = append(s.NewlyWaiting, spell(now.name))
+		}
 	case isSame && then.sent && isUnchecked:
 		v.entry.Listed = v.entry.Listed || !isToolsTable(now.name)
 	case isSame && then.name != now.name && !then.allowed:
@@ -311,6 +317,10 @@ func (s *resolver) admit() error {
 		was := s.Former.under(v.table, v.entry)
 		v.entry = s.release(was)
 		is := s.rules.under(v.table, v.entry)
+		if is.leftoverOf != "" && is.reveals(was) != "" {
+			v.entry.Waits = oldLeftover
+			is = s.rules.under(v.table, v.entry)
+		}
 		v.isTracked = v.isTracked || was.sent
 		v.isAnswered = is.sent && (v.stop.waits || len(v.stop.lenders) > 0) && s.names(was)
 		if !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost {
@@ -442,7 +452,7 @@ func (s *resolver) makeList(awaited []string) *list {
 	if s.rules = r; !r.Narrows() {
 		return l
 	}
-	l.since, l.commandTS, l.scansUntilTS = s.start, s.end, former.list.scansUntilTS
+	l.since, l.commandTS, l.recordedTS, l.scansUntilTS = s.start, s.end, s.end, former.list.scansUntilTS
 	for _, key := range awaited {
 		l.awaited[key] = true
 	}
@@ -474,6 +484,15 @@ func (s *resolver) makeList(awaited []string) *list {
 // narrowsMore reports whether an entry withholds anything that the rules of its name do not.
 func narrowsMore(entry *catalogv1.ListedTable) bool {
 	return entry.Waits != "" || len(entry.ColumnsOf)+len(entry.WhereOf)+len(entry.Aliases) > 0
+}
+
+// CheckRecord fails if a trail that begins at RecordedTS does so with other tables than the command saw. A restore can backdate DDLs.
+func (r *Rules) CheckRecord(trail Trail) error {
+	before := r.list.recordedTS - 1
+	if r.settledUpTo(before).CheckTrail(trail[:1], before) != nil {
+		return errors.New("a restore has changed its tables as of before they were listed; seek it to now with a snapshot, which lists them again")
+	}
+	return nil
 }
 
 // CheckTrail is Check for the DDLs since ts. If the trail begins later, it compares the tables with the list's record.

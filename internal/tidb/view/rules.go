@@ -291,6 +291,10 @@ func within[T comparable](some, all []T) bool {
 	return !slices.ContainsFunc(some, func(one T) bool { return !slices.Contains(all, one) })
 }
 
+func without(all, some []int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(all), func(id int64) bool { return slices.Contains(some, id) })
+}
+
 // Sends reports whether streams show a table that the rules for tables accept.
 func (r *Rules) Sends(table *fairfeedv1.Table) bool { return !r.Narrows() || r.of(table).sent }
 

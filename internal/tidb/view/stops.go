@@ -2,12 +2,14 @@ package view
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // A stop is a question. A command that passes one must answer it if a copy would lose something, and the answer counts from the stop.
@@ -18,6 +20,8 @@ type stop struct {
 	waits, retests bool
 	// lenders has the tables whose rules have come to it with a partition.
 	lenders []tableName
+	// lent has the physical ids with rows that an exchange has brought from where they were withheld. No answer counts for those.
+	lent []int64
 	// columns has those that a rename has left out, each with its name in the copy.
 	columns map[string]string
 }
@@ -33,7 +37,7 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	if from != nil {
 		v.stop = from.stop
 	}
-	v.stop.columns = make(map[string]string)
+	v.stop.columns, v.stop.lent = make(map[string]string), s.lentTo(m, from)
 	if from != nil && len(from.stop.columns) > 0 {
 		if v.isRestored {
 			maps.Copy(v.stop.columns, from.stop.columns)
@@ -71,6 +75,22 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 			}
 		}
 	}
+}
+
+// lentTo returns stop.lent for the table that a move makes. That goes on with the rows of from, which may be nil.
+func (s *resolver) lentTo(m move, from *version) (lent []int64) {
+	ids := schema.PhysicalIDs(m.byName.table)
+	for _, lender := range m.lenders {
+		if s.Former.excludes(lender.name) || lender.entry.Waits != "" || !within(lender.rules, m.byName.rules) {
+			lent = append(lent, schema.PhysicalIDs(lender.table)...)
+		}
+	}
+	if from != nil {
+		if lent = append(lent, from.stop.lent...); !within(from.stop.lent, ids) { // Those rows may be under any new id.
+			lent = append(lent, without(ids, schema.PhysicalIDs(from.table))...)
+		}
+	}
+	return without(ids, without(ids, lent))
 }
 
 func (v *version) needsAnswer() bool {
@@ -126,6 +146,20 @@ func (s *resolver) checkRenamed() error {
 		if isMoved && f.heir.name != name {
 			return f.heir.errorf("it was %s, and the rules for that name would not hold for it; give it such rules too, or %s%s to send it as it is, or %s",
 				spell(name), remedy, tableFlag("--add-table", f.heir.name), tableFlag("--remove-table", f.heir.name))
+		}
+	}
+	return nil
+}
+
+// checkPast refuses new rules for columns that would stop a stream at an earlier form of a table.
+func (s *resolver) checkPast() error {
+	for i, narrows := 0, !s.isSeek && s.narrows(); narrows && i < len(s.ended); i++ {
+		v := s.ended[i]
+		if is := s.rules.At(v.until - 1).of(v.table); is.sent {
+			_, had := s.Former.At(v.until - 1).of(v.table).narrowed()
+			if _, err := is.narrowed(); err != nil && had == nil {
+				return fmt.Errorf("as it was at the position or since, %w; or first seek to now with a snapshot", err)
+			}
 		}
 	}
 	return nil

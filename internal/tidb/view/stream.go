@@ -118,7 +118,7 @@ func (s *Stream) Narrow(encoded []byte) (_ []byte, err error) {
 	for c := range change.All(encoded) {
 		id, _, _ := row.SplitKey(c.Key)
 		table := s.tables[id]
-		if table == nil { // It waits.
+		if table == nil || slices.Contains(table.hiddenIDs(), id) { // It waits.
 			continue
 		}
 		if table.rows == nil {

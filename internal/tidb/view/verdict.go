@@ -27,6 +27,7 @@ type verdict struct {
 	// hides and lacks are sorted.
 	hides, lacks []string
 	tests        []*rule
+	hiddenIDs    []int64
 }
 
 // verdict returns what v sends. A shadow table's values may only enter its original.
@@ -34,7 +35,7 @@ func (v view) verdict() verdict {
 	switch {
 	case v.past != nil:
 		return *v.past
-	case !v.allowed || v.shadowOf != "":
+	case !v.allowed || v.ruledAs() != v.name:
 		return verdict{table: tableWithheld}
 	}
 	return verdict{hides: slices.Sorted(maps.Keys(v.leftOut())), tests: only(v.rules, (*rule).picksRows)}
@@ -42,7 +43,7 @@ func (v view) verdict() verdict {
 
 func (p *verdict) sameAs(other *verdict) bool {
 	return p.table == other.table && slices.Equal(p.hides, other.hides) && slices.Equal(p.lacks, other.lacks) &&
-		hasTests(p.tests, other.tests) && hasTests(other.tests, p.tests)
+		slices.Equal(p.hiddenIDs, other.hiddenIDs) && hasTests(p.tests, other.tests) && hasTests(other.tests, p.tests)
 }
 
 func hasTests(all, some []*rule) bool {
@@ -94,7 +95,7 @@ func (l *list) encodeVerdicts(stored *catalogv1.AllowList) {
 	texts, shared, lastID := make(map[string]uint32), make(map[string]*catalogv1.Verdict), make(map[*catalogv1.Verdict]int64)
 	for _, id := range slices.Sorted(maps.Keys(l.verdicts)) {
 		for _, p := range l.verdicts[id] {
-			one := &catalogv1.Verdict{SinceTs: p.since, UntilTs: p.until, Table: p.table, Hides: p.hides, Lacks: p.lacks}
+			one := &catalogv1.Verdict{SinceTs: p.since, UntilTs: p.until, Table: p.table, Hides: p.hides, Lacks: p.lacks, HiddenIds: p.hiddenIDs}
 			for _, test := range p.tests {
 				if _, isKnown := texts[test.body]; !isKnown {
 					texts[test.body], stored.Conditions = uint32(len(stored.Conditions)), append(stored.Conditions, test.body)
@@ -119,7 +120,7 @@ func (l *list) decodeVerdicts(stored *catalogv1.AllowList) (err error) {
 		}
 	}
 	for _, one := range stored.Verdicts {
-		p := &verdict{since: one.SinceTs, until: one.UntilTs, table: one.Table, hides: one.Hides, lacks: one.Lacks}
+		p := &verdict{since: one.SinceTs, until: one.UntilTs, table: one.Table, hides: one.Hides, lacks: one.Lacks, hiddenIDs: one.HiddenIds}
 		for _, test := range one.Conditions {
 			if int(test.Text) >= len(conditions) {
 				return errors.New("its list of tables is damaged: it lacks a condition")

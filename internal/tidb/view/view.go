@@ -22,10 +22,10 @@ type view struct {
 	past *verdict
 	// allowed says that its values may be sent, and sent that they are: the rules for tables match it too.
 	allowed, sent bool
-	// shadowOf is set if it is allowed only as the shadow table of that one, whose rules it has.
-	shadowOf tableName
-	rules    []*rule
-	keysOnly bool
+	// shadowOf is set if it is allowed only as the shadow table of that one, whose rules it has, and leftoverOf if as its leftover.
+	shadowOf, leftoverOf tableName
+	rules                []*rule
+	keysOnly             bool
 	// groups has its own rules, and then those for columns of each of entry.ColumnsOf. A column must pass every group.
 	groups [][]*rule
 }
@@ -50,14 +50,22 @@ func (r *Rules) held(table *fairfeedv1.Table, p *verdict) view {
 // under returns a table with the rules that its name and an entry give it.
 func (r *Rules) under(table *fairfeedv1.Table, entry *catalogv1.ListedTable) view {
 	v := view{table: table, name: nameOf(table), entry: entry, keysOnly: r.spec.KeysOnly}
-	own := r.named(v.name)
 	if v.allowed = r.allows(v.name, entry); v.allowed {
 		v.sent = r.tables().Matches(splitName(v.name))
-	} else if original := r.originalOf(v.name); original != "" && shadow.MatchString(v.name) && entry.Waits == "" {
-		v.allowed, v.shadowOf, own = true, original, r.named(original)
+		return r.narrow(v, r.named(v.name))
 	}
-	return r.narrow(v, own)
+	switch original := r.originalOf(v.name); {
+	case original == "" || entry.Waits != "":
+	case shadow.MatchString(v.name):
+		v.allowed, v.shadowOf = true, original
+	case leftover.MatchString(v.name) && r.withholds && r.admits(original): // Any new table might have its rows too.
+		v.allowed, v.leftoverOf = true, original
+	}
+	return r.narrow(v, r.named(v.ruledAs()))
 }
+
+// ruledAs returns the name whose rules v has as its own.
+func (v view) ruledAs() tableName { return cmp.Or(v.shadowOf, v.leftoverOf, v.name) }
 
 // narrow gives v some rules, and those that its entry has inherited.
 func (r *Rules) narrow(v view, own []*rule) view {
@@ -92,13 +100,13 @@ func (r *Rules) excludesByName(name tableName) bool {
 
 // permits reports whether the rules allow any table of that name, with no word from the list.
 func (r *Rules) permits(name tableName) bool {
+	isNamed := !r.withholds || r.tables().Spells(splitName(name)) || len(r.plain[name]) > 0
+	return isNamed && r.tables().Matches(splitName(name)) || !isToolsTable(name) && r.admits(name)
+}
+
+// admits reports whether a rule for new tables has that name.
+func (r *Rules) admits(name tableName) bool {
 	isFollowed := r.tables().Matches(splitName(name))
-	switch {
-	case isFollowed && (!r.withholds || r.tables().Spells(splitName(name)) || len(r.plain[name]) > 0):
-		return true
-	case isToolsTable(name):
-		return false
-	}
 	// A permission for "*.*" means the followed tables. Streams must check the DDLs of every allowed table, and may stop at them.
 	return r.newTables().Matches(splitName(name)) && (isFollowed || r.newOutsiders().Matches(splitName(name))) ||
 		slices.ContainsFunc(r.named(name), func(rule *rule) bool { return rule.takesAllRows() && (isFollowed || !rule.coversAll()) })
@@ -280,7 +288,18 @@ func (v view) reveals(other view) string {
 			what = append(what, fmt.Sprintf("the rows that do not meet %.100q", condition))
 		}
 	}
+	if !within(other.hiddenIDs(), v.hiddenIDs()) {
+		what = append(what, "the rows that an exchange has brought")
+	}
 	return strings.Join(what, " and ")
+}
+
+// hiddenIDs returns the physical ids of which it has no rows.
+func (v view) hiddenIDs() []int64 {
+	if v.past == nil {
+		return nil
+	}
+	return v.past.hiddenIDs
 }
 
 func (v view) revealedColumns(other view) (names []string) {
