@@ -14,11 +14,15 @@ const (
 	changesPerSample = 16
 	// This much does not wait for the publisher's next tick at a node.
 	largeBlockBytes = 512 << 10
-	maxOutputBytes  = 16 << 20
+	// Nodes wait while this much awaits the log, and no block has more. Nothing can interrupt the
+	// copy of a hot shard's whole catch-up into new memory, so a collection would stop the process for seconds.
+	maxOutputBytes = 16 << 20
 )
 
 // effects is what a node's messages have changed that the rest of the feed has yet to see.
 type effects struct {
+	// The changes in filled come before those in encoded.
+	filled  [][]byte
 	encoded []byte
 	changes int
 	highTS  uint64
@@ -31,6 +35,15 @@ type effects struct {
 	sampled                 []sample
 	provedLong, skipped     []*shard
 	rejections              []rejection
+}
+
+// encode appends c. A large buffer is set aside when it is full, and not copied to a larger one.
+func (e *effects) encode(c *change.Change) {
+	size := change.Size(c)
+	if len(e.encoded)+size > max(cap(e.encoded), largeBlockBytes) && len(e.encoded) > 0 {
+		e.filled, e.encoded = append(e.filled, e.encoded), bufpool.Get(max(size, largeBlockBytes))
+	}
+	e.encoded, e.changes = change.Append(bufpool.Grow(e.encoded, size), c), e.changes+1
 }
 
 type gap struct {
@@ -49,8 +62,11 @@ func (n *node) publishLocked() {
 	n.admitVerifiedLocked()
 	f, e, o := n.feed, &n.effects, &n.feed.output
 	if size := len(e.encoded); size > 0 {
-		o.encoded, e.encoded = append(o.encoded, e.encoded), bufpool.Get(min(size, largeBlockBytes))
-		o.changes, o.bytes, o.highTS = o.changes+e.changes, o.bytes+size, max(o.highTS, e.highTS)
+		for _, buffer := range e.filled {
+			o.add(buffer)
+		}
+		o.add(e.encoded)
+		o.changes, o.highTS, e.encoded = o.changes+e.changes, max(o.highTS, e.highTS), bufpool.Get(min(size, largeBlockBytes))
 	}
 	for lacked := change.DeletedRows; lacked <= change.AllPrevious; lacked++ {
 		ts := e.lackingTS[lacked]

@@ -24,7 +24,7 @@ func (f *Feed) Given(set keys.Set, from, to uint64) changelog.Given {
 		current.PreviousSince[previous] = f.previousValuesSinceLocked(previous)
 	}
 	former := changelog.Stretch{Since: f.former.Since.Clip(set.Span()), Until: f.former.Until.Clip(set.Span()), PreviousSince: current.PreviousSince}
-	return changelog.Given{Stretches: []changelog.Stretch{current, former}, Blocks: f.output.blocks + uint64(min(f.output.changes, 1))}
+	return changelog.Given{Stretches: []changelog.Stretch{current, former}, Blocks: f.output.blocks + uint64(len(inBlocks(f.output.encoded)))}
 }
 
 // rememberLocked notes what the log was given of some shards that are about to be let go.

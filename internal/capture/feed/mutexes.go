@@ -53,7 +53,7 @@ func (n *node) unlock() {
 func (n *node) unlockAndYield() {
 	f, e := n.feed, &n.effects
 	switch {
-	case n.overdue.Load() || int64(len(e.encoded))+e.memoryBytes >= largeBlockBytes:
+	case n.overdue.Load() || len(e.filled) > 0 || int64(len(e.encoded))+e.memoryBytes >= largeBlockBytes:
 		f.mu.Lock()
 	case n.clock.unshown && n.clock.shared && n.shards.awaited == 0 && f.mu.TryLock(): // while those shards are in this core's cache
 	default:

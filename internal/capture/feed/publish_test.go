@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -187,4 +189,30 @@ func TestIdleWatchesRestBetweenMarksButNotBeforeAChange(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALongCatchUpIsLoggedInBlocksOfBoundedSize(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.start(left)
+		r.requests(1)
+		const rows, rowBytes = 400, 100 << 10
+		var catchUp []tikv.Row
+		for i := range uint64(rows) {
+			catchUp = append(catchUp, committed(fmt.Sprint("b", i/(rows/2)), strings.Repeat("v", rowBytes), 101+i))
+		}
+		early, late := r.Watch(set("b0", "b1"), 100, change.NoPrevious), r.Watch(set("b1", "b2"), 100, change.NoPrevious)
+		var largest int
+		r.onLogged = func(encoded ...[]byte) { largest = max(largest, len(slices.Concat(encoded...))) }
+		r.send(left, append(catchUp, initialized)...)
+		logged := r.published()
+		if len(logged) != rows || !slices.IsSortedFunc(logged, func(a, b change.Change) int { return cmp.Compare(a.CommitTS, b.CommitTS) }) {
+			t.Errorf("the log has %d of %d changes, or has them out of order", len(logged), rows)
+		}
+		if largest > maxOutputBytes || r.output.blocks != 3 || r.cursor.Passed() != 3 {
+			t.Errorf("it counts %d blocks of the log's %d, and the largest has %d bytes", r.output.blocks, r.cursor.Passed(), largest)
+		}
+		if got := []uint64{early.Skip(0), early.Skip(2), late.Skip(0), late.Skip(2)}; !slices.Equal(got, []uint64{0, 3, 0, 2}) {
+			t.Errorf("the watches skip to %v", got)
+		}
+	})
 }
