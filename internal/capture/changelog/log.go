@@ -32,6 +32,9 @@ var errSlowDisk = errors.New("it does not keep up with the changes")
 // uncountedIndexBytes lets even a log with next to no memory use its disk for a minute or so.
 const uncountedIndexBytes = 2 << 20
 
+// A burst may take one part in burstParts more than the log's memory, while the disk catches up.
+const burstParts = 4
+
 // maxCovered keeps a pause in the changes from counting as part of the next block.
 const maxCovered = 200 * time.Millisecond
 
@@ -119,7 +122,7 @@ func (l *Log) append(covers time.Duration, encoded ...[]byte) (touches func(keys
 		b.highTS = max(b.highTS, l.mu.blocks[n-1].highTS)
 	}
 	// A disk that cannot keep up must not slow the feeds.
-	for l.mu.MemoryBytes > l.roomLocked(l.config.MemoryBytes/4*5) {
+	for l.mu.MemoryBytes > l.roomLocked(l.config.MemoryBytes+l.config.MemoryBytes/burstParts) {
 		l.loseLocked(l.mu.first+uint64(l.mu.spilled), "disk_slow", errSlowDisk)
 	}
 	l.mu.blocks = append(l.mu.blocks, b)

@@ -22,6 +22,7 @@ const (
 
 // segment is a file with the changes of one span of keys, from a run of blocks. Space is freed a segment at a time.
 type segment struct {
+	// file is nil if the changes were never written.
 	file *scratch.File
 	span keys.Range
 	// generation is the sequence number of the first block of its set of files.
@@ -96,20 +97,34 @@ func (l *Log) beginsByLocked(set keys.Set, ts uint64) bool {
 	return ts >= l.floorOfLocked(set) || slices.ContainsFunc(l.annexesLocked(set.Span()), func(a *Annex) bool { return ts >= a.start() })
 }
 
-// ageingLocked returns how fast seg ages.
-func (l *Log) ageingLocked(seg *segment) uint64 {
-	ageing, floor := uint64(unwantedAgeing), l.floorOfLocked(keys.Set{seg.span})
+// need says how much some changes are wanted.
+type need int
+
+const (
+	// No cursor has the keys of unread changes, as in a second copy, and all that have those of passed ones are beyond them.
+	unread need = iota
+	passed
+	spared
+	awaited
+)
+
+var ageing = map[need]uint64{unread: unwantedAgeing, passed: unwantedAgeing, spared: spareAgeing, awaited: awaitedAgeing}
+
+// needLocked is for the changes of span in the blocks before end.
+func (l *Log) needLocked(span keys.Range, end uint64) (most need) {
+	floor := l.floorOfLocked(keys.Set{span})
 	for c := range l.mu.cursors {
 		switch from, wants := c.wantsLocked(); {
-		case !wants || from >= seg.end || !c.all.Overlaps(seg.span):
-		case c.pin && c.Above < floor && !l.beginsByLocked(c.all.Clip(seg.span), c.Above):
+		case !wants || !c.all.Overlaps(span):
+		case from >= end, c.pin && c.Above < floor && !l.beginsByLocked(c.all.Clip(span), c.Above):
+			most = max(most, passed)
 		case c.spare:
-			ageing = spareAgeing
+			most = spared
 		default:
-			return awaitedAgeing
+			return awaited
 		}
 	}
-	return ageing
+	return most
 }
 
 // leastWantedLocked returns the segment to give up next, or nil. Of equally old ones it takes the largest, so that the fewest slices go.
@@ -123,7 +138,7 @@ func (l *Log) leastWantedLocked(reserved bool) (least *segment) {
 		if seen[seg.span] = true; l.isReservedLocked(seg.span, seg.highTS) != reserved {
 			continue
 		}
-		age := (l.mu.first + uint64(len(l.mu.blocks)) - seg.generation) * l.ageingLocked(seg)
+		age := (l.mu.first + uint64(len(l.mu.blocks)) - seg.generation) * ageing[l.needLocked(seg.span, seg.end)]
 		if least == nil || age > greatestAge || age == greatestAge && seg.file.Size() > least.file.Size() {
 			least, greatestAge = seg, age
 		}

@@ -2,11 +2,14 @@ package changelog
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
@@ -87,4 +90,42 @@ func TestADiskThatIsALittleTooSmallLosesFewSlicesAndSparesFirst(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The disk takes two thirds of what comes. The second quarter has half of the bytes, and nobody reads the first.
+func TestASlowDiskLosesWhatIsUnreadAndThenTheHeaviestSlice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Disk: scratch.Open(t.TempDir(), plenty), MemoryBytes: 4 * memoryBytes, Logger: slog.New(slog.DiscardHandler)}
+		f := &fixture{Log: New(config), t: t}
+		f.SetSlices(quarters)
+		heavyQuarter := keys.Set{{Start: key(10), End: key(20)}}
+		heavy, light, s := f.seek(heavyQuarter, 0), f.seek(keys.Set{{Start: key(20), End: keys.Infinity}}, 0), spiller{Log: f.Log}
+		var budget int64
+		for range 500 {
+			var encoded []byte
+			for _, k := range []int{5, 11, 12, 13, 25, 35} {
+				c := change.Change{Key: []byte(key(k)), CommitTS: uint64(len(f.all) + 1), Value: make([]byte, 10<<10)}
+				f.all, encoded = append(f.all, c), change.Append(encoded, &c)
+			}
+			f.Append(encoded)
+			budget = min(budget, 0) + int64(len(encoded))*2/3
+			for used := config.Disk.Used(); budget > 0 && s.spillOldest(); used = config.Disk.Used() {
+				budget -= config.Disk.Used() - used
+			}
+		}
+		if err := f.finish(light); err != nil {
+			t.Errorf("the reader of the light slices got %v", err)
+		}
+		if err := f.finish(heavy); !errors.Is(err, ErrTruncated) {
+			t.Errorf("the reader of the heavy slice got %v", err)
+		}
+		for _, set := range []keys.Set{firstQuarter, heavyQuarter} {
+			if floor := f.FloorOf(set); floor == 0 || f.finish(f.seek(set, floor)) != nil {
+				t.Errorf("%v cannot be read from its floor of %d", set, floor)
+			}
+		}
+		if !errors.Is(f.Stats().DiskError, errSlowDisk) || f.droppedBytes("disk_slow") == 0 {
+			t.Errorf("%v bytes were dropped, and the disk's error is %v", f.droppedBytes("disk_slow"), f.Stats().DiskError)
+		}
+	})
 }

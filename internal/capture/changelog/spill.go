@@ -1,12 +1,15 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 const (
@@ -64,8 +67,11 @@ func (l *Log) Run(ctx context.Context) {
 			l.checkDisk()
 		}
 		l.dropUnwanted()
-		for ctx.Err() == nil && s.spillOldest() {
-			s.freeSegments()
+		for trimmed := time.Now(); ctx.Err() == nil && s.spillOldest(); s.freeSegments() {
+			if time.Since(trimmed) >= trimInterval { // Under wide rows this loop may never end.
+				trimmed = time.Now()
+				l.dropUnwanted()
+			}
 		}
 		s.freeSegments()
 	}
@@ -120,6 +126,7 @@ func (s *spiller) spillOldest() bool {
 	inMemory, sliceEnds, anyOnDisk := b.rows, s.mu.sliceEnds, s.mu.spilled > 0 && len(s.mu.segments) > 0
 	inMemory.borrowers.Add(1)
 	defer inMemory.borrowers.Add(-1)
+	skipped := s.skippedLocked(seq, b)
 	s.mu.RUnlock()
 
 	switch disk, size := s.config.Disk, int64(len(inMemory.data)); {
@@ -131,7 +138,7 @@ func (s *spiller) spillOldest() bool {
 		s.lose(seq, "disk_limit", nil)
 		return true
 	}
-	chunks, err := s.write(seq, inMemory, sliceEnds)
+	chunks, err := s.write(seq, inMemory, sliceEnds, skipped)
 	switch {
 	case (errors.Is(err, scratch.ErrFull) || scratch.NoSpace(err)) && anyOnDisk:
 		s.noteFailure(err)
@@ -147,6 +154,11 @@ func (s *spiller) spillOldest() bool {
 			for i := range chunks {
 				chunks[i].segment.end, chunks[i].segment.highTS = seq+1, b.highTS
 			}
+			for _, run := range skipped {
+				s.noteFailureLocked(errSlowDisk)
+				s.dropped.WithLabelValues("disk_slow").Add(float64(run.bytes))
+				s.mu.floors.Raise(run.span, b.highTS)
+			}
 			s.mu.spilled++
 			s.trimIndexLocked()
 		}
@@ -154,13 +166,49 @@ func (s *spiller) spillOldest() bool {
 	return true
 }
 
-func (s *spiller) write(seq uint64, r rows, sliceEnds []string) ([]chunk, error) {
+// sliceRun is one slice's changes in a block.
+type sliceRun struct {
+	span  keys.Range
+	bytes int64
+	need  need
+}
+
+// skippedLocked returns the runs of b that a disk which is behind has no time for. They are as large a part of b as the log has used of
+// its memory for bursts. The least needed go first, and the largest among equals, so a few hot shards do not cost every slice its log.
+func (s *spiller) skippedLocked(seq uint64, b *block) []sliceRun {
+	excess := s.mu.MemoryBytes - s.roomLocked(s.config.MemoryBytes)
+	if excess <= int64(b.size) || s.onlyOnDisk { // One large block is no sign of a slow disk.
+		return nil
+	}
+	var runs []sliceRun
+	for span, run := range b.rows.bySlice(s.mu.sliceEnds) {
+		runs = append(runs, sliceRun{span, int64(b.rows.starts[run[1]] - b.rows.starts[run[0]]), s.needLocked(span, seq+1)})
+		if s.isReservedLocked(span, b.highTS) {
+			runs[len(runs)-1].need = awaited
+		}
+	}
+	slices.SortFunc(runs, func(a, b sliceRun) int { return cmp.Or(cmp.Compare(a.need, b.need), cmp.Compare(b.bytes, a.bytes)) })
+	left := int64(float64(b.size) * float64(excess) / float64(s.config.MemoryBytes/burstParts))
+	n := 0
+	for ; n < len(runs)-1 && runs[n].bytes <= left; n++ {
+		left -= runs[n].bytes
+	}
+	return runs[:n]
+}
+
+func (s *spiller) write(seq uint64, r rows, sliceEnds []string, skipped []sliceRun) ([]chunk, error) {
 	if len(s.mu.segments) == 0 || s.generationBytes >= s.config.Disk.Limit()/generations {
 		s.generation, s.generationBytes = seq, 0
 	}
 	s.generationBytes += int64(len(r.data))
 	var chunks []chunk
 	for span, run := range r.bySlice(sliceEnds) {
+		if slices.ContainsFunc(skipped, func(run sliceRun) bool { return run.span == span }) {
+			gone := &segment{span: span, generation: s.generation}
+			gone.evicted.Store(true)
+			chunks = append(chunks, chunk{firstKey: string(r.key(run[0])), segment: gone})
+			continue
+		}
 		seg, err := s.segmentFor(span)
 		if err != nil {
 			return nil, err
