@@ -8,8 +8,9 @@ import (
 // Left alone, the kernel gathers gigabytes of dirty pages and then writes them all at once, which stalls every
 // other user of the disk. So they are written back as they come, a piece at a time. No writer waits for that.
 const (
-	// writeBackAfter gathers small writes, and spares the disk a file that is soon removed.
-	writeBackAfter = time.Second
+	// writeBackAfter gathers small writes, and spares the disk a file that is soon removed. It outlasts the
+	// few seconds of changes that a log keeps with no reader behind, which wide rows push out of its memory.
+	writeBackAfter = 6 * time.Second
 	// writeBackBytes is the most that another program's sync finds ahead of it.
 	writeBackBytes = 4 << 20
 )
