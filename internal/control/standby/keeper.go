@@ -30,6 +30,7 @@ const (
 	sampledAfter, ampleLink = 15 * time.Second, 4
 
 	// What was given up is taken up again after firstRest of room. That doubles, up to lastRest, unless it is then kept for keptLong.
+	// Free processors show without a try, so for them the first rest is only sampledAfter.
 	firstRest, lastRest, keptLong = 2 * time.Minute, time.Hour, 10 * time.Minute
 	// A link that has not been full for forgetLimit may have been made faster.
 	forgetLimit = time.Hour
@@ -80,6 +81,8 @@ type Keeper struct {
 	survey Survey
 	held   keys.Set
 	size   Size
+	// registered is what it held when all of that was last live.
+	registered keys.Set
 	// lacks is what keeps it from holding more, if anything does.
 	lacks capacity.Kind
 	// reordered says that pieces which it lacks may now come before some that it holds.
@@ -154,6 +157,9 @@ func (k *Keeper) Step(r Reading) {
 	switch {
 	case r.HeapFull:
 		k.giveUp(capacity.Memory, nil)
+	case processorsFull && len(k.held.Subtract(k.registered)) > 0: // Registering may be all that does not fit.
+		k.giveUp(capacity.CPU, k.held.Intersect(k.registered))
+		k.processorsFull, k.behind = 0, 0
 	case processorsFull:
 		k.giveUp(capacity.CPU, nil)
 	case outboundFull: // it could serve no more streams, and a copy that is ready would draw them
@@ -190,8 +196,10 @@ func (k *Keeper) measure(r Reading, linkFull bool) {
 	}
 	k.delay += (r.Delay - k.delay) / (time.Second / Tick)
 	k.traffic += (k.survey.Own.traffic() + k.liveShare(r)*k.size.traffic() - k.traffic) * Tick.Seconds() / headroom.MeanOver.Seconds()
-	if !r.Recovering && !r.Queued && (len(k.held) == 0 || k.liveShare(r) > 0.99) { // catch-ups would count
-		k.otherBytes = r.LiveBytes - r.FeedBytes
+	if len(k.held) == 0 || k.liveShare(r) > 0.99 {
+		if k.registered = k.held; !r.Recovering && !r.Queued { // catch-ups would count
+			k.otherBytes = r.LiveBytes - r.FeedBytes
+		}
 	}
 }
 
@@ -231,7 +239,10 @@ func (k *Keeper) BytesPerSecond(r Reading) float64 {
 
 // giveUp follows a shortage. One that takes nothing away begins no rest, as in a cold start, but it does prolong one.
 func (k *Keeper) giveUp(short capacity.Kind, kept keys.Set) {
-	resting := k.now < k.restsUntil
+	resting, least := k.now < k.restsUntil, firstRest
+	if short == capacity.CPU {
+		least = sampledAfter
+	}
 	switch {
 	case resting:
 	case len(k.held) == 0:
@@ -239,11 +250,12 @@ func (k *Keeper) giveUp(short capacity.Kind, kept keys.Set) {
 		return
 	case slices.Equal(kept, k.held):
 		return
-	case k.rest == 0 || k.now-k.tookUpAt > keptLong:
-		k.rest = firstRest
+	case k.now-k.tookUpAt > keptLong:
+		k.rest = 0
 	default:
 		k.rest = min(2*k.rest, lastRest)
 	}
+	k.rest = max(k.rest, least)
 	k.lacks, k.restsUntil = short, k.now+k.rest
 	k.hold(kept)
 }

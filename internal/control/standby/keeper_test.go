@@ -91,7 +91,7 @@ func TestTheSecondCopyBeginsOnceTheFirstIsLive(t *testing.T) {
 	m.expectAfter(Tick, 10)
 }
 
-func TestItGivesWayAtOnceAndReturnsAfterMinutesOfRoom(t *testing.T) {
+func TestItGivesWayAtOnceAndReturnsAfterARest(t *testing.T) {
 	for want, test := range map[capacity.Kind]struct {
 		trouble func(*Reading)
 		within  time.Duration
@@ -109,11 +109,39 @@ func TestItGivesWayAtOnceAndReturnsAfterMinutesOfRoom(t *testing.T) {
 		m.expectAfter(test.within, 0)
 		m.expectAfter(10*time.Minute, 0)
 		m.trouble = func(r *Reading) { r.Bytes = 1e6 }
+		firstRest := firstRest
+		if want == capacity.CPU {
+			firstRest = sampledAfter
+		}
 		m.expectAfter(firstRest-time.Second, 0)
 		if lacks, rest := m.Lacks(); lacks != want || rest != time.Second {
 			t.Errorf("short of %s, it lacks %s for %v", want, lacks, rest)
 		}
 		m.expectAfter(time.Second, 10)
+	}
+}
+
+func TestCopiesThatAreStillRegisteringGiveWayFirst(t *testing.T) {
+	m := newModel(t, 1e6)
+	m.MaxShards = 15 * sliceShards
+	m.expectAfter(time.Minute, 5)
+	m.MaxShards = 1e6
+	m.trouble = func(r *Reading) {
+		r.LiveShards = 5 * sliceShards
+		r.ProcessorsFull, r.Late = m.size.Shards > r.LiveShards, true
+	}
+	if m.expectAfter(5*time.Second, 5); m.changes != 3 {
+		t.Errorf("it changed %d times, and was to try the other five once", m.changes)
+	}
+	m.trouble = func(r *Reading) { r.ProcessorsFull, r.Late = true, true }
+	m.expectAfter(time.Second, 0)
+}
+
+func TestEachFailedTryOnTheProcessorsDoublesTheRest(t *testing.T) {
+	m := newModel(t, 1e6)
+	m.trouble = func(r *Reading) { r.ProcessorsFull, r.Late = len(m.held) > 0, true }
+	if m.run(time.Hour); m.changes != 2*8 { // after rests of 15 s to 16 minutes
+		t.Errorf("it changed %d times", m.changes)
 	}
 }
 
