@@ -24,7 +24,7 @@ const (
 	fillingShare, fillingChecks = 0.005, 30
 	// Pullers whose live work fills less than roomyBelow of a resource can take a third more.
 	roomyBelow = 0.7
-	// A bound that has not shown for boundStands no longer keeps work from its puller while another is overloaded.
+	// A bound that has not shown for boundStands no longer keeps work from its puller while another lacks room.
 	boundStands = 20 * time.Second
 )
 
@@ -74,6 +74,8 @@ type history struct {
 	penalty bound
 	// calmSince is its last strain, or the last step of its share.
 	calmSince time.Time
+	// tries counts the times that its whole share has come back early, since it last kept that for long.
+	tries int
 }
 
 // bound is an amount that a puller could not pass, and the last time at which that showed.
@@ -125,7 +127,7 @@ func (h *history) overCapacity() bool { return report{room: h.room}.overloaded()
 // awaitReturn gives pullers that have lost their leases some time to catch up once they are back.
 func (r *relief) awaitReturn(pullers []string) { r.settling, r.givers = wakingChecks, pullers }
 
-// decide takes a check, about once a second, and returns the state that should follow. relieved is empty unless that has a new plan.
+// decide takes a check, about once a second, and returns the state that should follow. relieved lists the pullers for whose strain that has a new plan.
 func (r *relief) decide(c check, s state) (_ state, relieved []string) {
 	serving, current := c.roster.Serving, c.target
 	var takers []string
@@ -141,11 +143,22 @@ func (r *relief) decide(c check, s state) (_ state, relieved []string) {
 	}
 	strained, overloaded := r.observe(c)
 	s.shares = r.restore(c, s)
-	if len(strained) == 0 {
+	rested := r.rested(c, s.shares)
+	if len(strained) == 0 && (moving || len(rested) == 0) {
 		return s, nil
 	}
 	weigh := c.measure(current)
 	if weigh == nil {
+		return s, nil
+	}
+	for _, addr := range rested {
+		r.pullers[addr].tryAgain(c.now)
+		delete(s.shares, addr)
+	}
+	if len(strained) == 0 {
+		if plan := layout.Even(current, serving, layout.Resource{Weights: weigh(layout.AllWork), Shares: s.shares}); !plan.Equal(current) {
+			s.seats, s.plan = serving, plan
+		}
 		return s, nil
 	}
 	for _, h := range r.pullers {
@@ -271,9 +284,36 @@ func (r *relief) restore(c check, s state) layout.Shares {
 		if h == nil || c.now.Sub(h.calmSince) < r.forget {
 			return false
 		}
-		h.calmSince = c.now
+		if h.calmSince = c.now; s.shares.Of(addr) == 1 {
+			h.tries = 0
+		}
 		return c.health[addr].HasRoom() && !slices.ContainsFunc(h.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return !roomy(r) })
 	})
+}
+
+// rested returns the pullers that are to have their whole shares back, since they have been calm for a while and another lacks room.
+// Most limps pass, and only work can show that. Each try doubles the wait for the next, so a machine that stays slow is soon left to restore.
+func (r *relief) rested(c check, shares layout.Shares) (rested []string) {
+	var needed bool
+	for _, addr := range c.roster.Serving {
+		h, since := r.pullers[addr], c.now.Add(-r.forget)
+		cramped := !c.health[addr].HasRoom() || slices.ContainsFunc(h.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return r.Scarce || !roomy(r) })
+		thinLink := h.limits[capacity.InboundLink].since(since) > 0 || h.limits[capacity.OutboundLink].since(since) > 0
+		if shares.Of(addr) >= layout.ReliefShare {
+			needed = needed || cramped
+		} else if !cramped && !thinLink && c.now.Sub(h.calmSince)>>h.tries >= boundStands {
+			rested = append(rested, addr)
+		}
+	}
+	if !needed {
+		return nil
+	}
+	return rested
+}
+
+func (h *history) tryAgain(now time.Time) {
+	h.penalty, h.calmSince, h.tries = bound{}, now, h.tries+1
+	delete(h.limits, capacity.CPU)
 }
 
 // resources returns what each puller has room for, the processors first, by the bounds that have shown since a time.

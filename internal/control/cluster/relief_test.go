@@ -146,3 +146,39 @@ func TestAShareComesBackWhileAnotherPullerIsStrained(t *testing.T) {
 		t.Errorf("the shares are %v", b.state.shares)
 	}
 }
+
+// Each of five pullers has one core, and needs so much of it. The first gets next to none for a while.
+func playLimp(need float64, limpSeconds, seconds int) (b *bench, tries int) {
+	b, beats := newBench("a", "b", "c", "d", "e"), heartbeats{}
+	for second := range seconds {
+		reports := survey{}
+		for _, addr := range b.state.seats {
+			has, needs := 1.0, need*b.load(addr)
+			if addr == "a" && second < limpSeconds {
+				has = need / 4
+			}
+			cpu := &fairfeedv1.Headroom_Resource{Name: string(capacity.CPU), Use: min(needs, has), LiveUse: min(needs, has), Limit: 1}
+			reports[addr], beats[addr] = report{room: &fairfeedv1.Headroom{Resources: []*fairfeedv1.Headroom_Resource{cpu}}}, health.Health{Delay: beats[addr].Delay + time.Second}
+			if needs <= has {
+				beats[addr] = health.Health{}
+			}
+		}
+		before := b.load("a")
+		if b.check(reports, beats); b.load("a") > 2*before {
+			tries++
+		}
+	}
+	return b, tries
+}
+
+func TestAPullerThatHasLimpedSoonGetsItsWorkBackIfOthersLackRoom(t *testing.T) {
+	if b, _ := playLimp(0.65, 30, 60); b.load("a") < 0.8 {
+		t.Errorf("beside four that are %.2f full, it has %.2f times the mean", 0.65*b.load("b"), b.load("a"))
+	}
+	if _, tries := playLimp(0.4, 30, 200); tries > 0 {
+		t.Errorf("though the others had room, it was tried %d times", tries)
+	}
+	if _, tries := playLimp(0.65, 3600, 3600); tries == 0 || tries > 4 {
+		t.Errorf("in an hour of limping it was tried %d times", tries)
+	}
+}
