@@ -4,7 +4,7 @@ import "time"
 
 // StandingWork is how long a registration may spend at its node, waiting and running, before the window shrinks.
 // It is therefore about how much work all windows together keep in front of a recovery, or of another client.
-const StandingWork = 30 * time.Millisecond
+const StandingWork = 25 * time.Millisecond
 
 // Window says how many registrations one puller may have outstanding on one node, besides those that hold a slot.
 //

@@ -418,7 +418,7 @@ func besidePages(t *testing.T, slots int, pageTime time.Duration) *stage {
 }
 
 func TestOnlySoManyPagesRunBesideAWideWindow(t *testing.T) {
-	s := besidePages(t, 6, 80*time.Millisecond)
+	s := besidePages(t, 6, 70*time.Millisecond)
 	for range 8 {
 		s.b.wantRecovery()
 	}
@@ -431,7 +431,7 @@ func TestOnlySoManyPagesRunBesideAWideWindow(t *testing.T) {
 		s.b.running = s.b.running[1:]
 		s.talk(s.b, s.c)
 	}
-	s.expect(0, 2, 2) // a third would make 40 ms of the node's work
+	s.expect(0, 2, 2) // a third would make 35 ms of the node's work
 	s.b.finishAll()
 	s.talk(s.b, s.c)
 	s.expect(0, 0, 6)

@@ -69,7 +69,7 @@ func TestARejectedPageIsNotTakenForAShortOne(t *testing.T) {
 func TestAPageThatLeftItsSlotEarlyIsMeasuredOnceItIsServed(t *testing.T) {
 	s := besidePages(t, 6, 150*time.Millisecond)
 	s.talk(s.c)
-	s.now += 60 * time.Millisecond
+	s.now += 50 * time.Millisecond
 	for _, ticket := range s.c.running {
 		ticket.termEnd = 0
 		ticket.Release()
@@ -78,7 +78,7 @@ func TestAPageThatLeftItsSlotEarlyIsMeasuredOnceItIsServed(t *testing.T) {
 	s.c.running[0].Served()
 	s.c.running = nil
 	if pages := s.pagesBesideAWideWindow(); pages != 3 {
-		t.Errorf("%d pages of 60 ms run beside a wide window", pages)
+		t.Errorf("%d pages of 50 ms run beside a wide window", pages)
 	}
 }
 

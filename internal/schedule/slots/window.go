@@ -17,7 +17,7 @@ import (
 // wideFor is how long a leave lasts. It spans the time between one term's end and the next grant.
 const wideFor = 2 * term
 
-// mostWide windows fill the 100 ms that may wait at a node. If more pullers have a queue, their narrow ones take the place of one.
+// mostWide windows, and the pages beside them, fill the 100 ms that may wait at a node. If more pullers have a queue, their narrow ones take the place of one.
 const mostWide = 3
 
 // tookHoldsFor is how long one page stands for the next. On a short link they come seldom, and
