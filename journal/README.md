@@ -34,7 +34,7 @@ Every design that is not named above stands.
 | Topic | Pages |
 |---|---|
 | Following the store | [Delivery at commit](deliver-at-commit.md), [gaps](gaps.md), [the feed's mutexes](feed-concurrency.md), [start and resolved](start-and-resolved.md), [silent nodes](silent-nodes.md), [keys that begin with `r`](r-keys.md), [latency](latency.md), [missed rounds](missed-rounds.md), [what pullers cost the store](cost-to-the-store.md), [TiKV's own gRPC](real-transport.md), [a first trial](first-trial.md), [pipelined transactions](pipelined.md), [pacing the feeds](pacing.md), [reading once a tick](ticks.md), [the cost of a round](rounds.md), [a puller that reads too slowly](slow-readers.md), [long transactions](long-transactions.md), [previous values](previous-values.md) |
-| The log, and catching up | [Progress by key range](range-progress.md), [the log's storage](log-storage.md), [what a full disk keeps](log-by-slice.md), [a newcomer's backlog when its log is lost](lost-backlogs.md), [a log that goes with its slice](logs-follow-slices.md), [replay after a scan](replay-after-scan.md), [shared history](shared-history.md), [catch-up that keeps its progress](catch-up.md), [a catch-up of minutes](long-catch-up.md), [reading history once](reading-history-once.md) |
+| The log, and catching up | [Progress by key range](range-progress.md), [the log's storage](log-storage.md), [what a full disk keeps](log-by-slice.md), [a newcomer's backlog when its log is lost](lost-backlogs.md), [a log that goes with its slice](logs-follow-slices.md), [replay after a scan](replay-after-scan.md), [shared history](shared-history.md), [catch-up that keeps its progress](catch-up.md), [a catch-up of minutes](long-catch-up.md), [reading history once](reading-history-once.md), [history at the store's speed](history-speed.md) |
 | Snapshots | [Rolling snapshots](rolling-snapshots.md), [shared scans](shared-scans.md), [admission](admission.md), [counting shards](census.md), [progress](progress.md), [shards of real size](real-size.md), [passed-over shards, large shards and slow pullers](idle-slots.md), [the tail of a snapshot](snapshot-tail.md), [priority among backfills](backfill-priority.md) |
 | Who waits | [The first rule](scheduler.md), [small scans](newcomers.md), [one order](one-order.md), [the scan cap](scan-cap.md), [windows of registrations](registration-window.md), [headroom](headroom.md), [steering by the outcome](paths.md), [no CPU to spare](overload.md), [crowding](crowding.md), [being late](being-late.md), [cold starts](starts.md), [those who are behind](those-behind.md), [what streams share](shared-resources.md), [what fails without each mechanism](mechanisms.md) |
 | The cluster | [Slices](slices.md), [standbys](standby.md), [second copies by default](second-copies.md), [frozen pullers](frozen-pullers.md), [noticing them sooner](noticing.md), [losing a zone](zones.md), [keeping bytes in their zone](zone-bytes.md), [relief](relief.md), [relief by rule](relief-by-rule.md), [where work runs](placement.md), [separate machines](scale.md), [choosing a copy](choosing-a-copy.md), [who is who](identity.md), [one port](one-port.md), [a gateway beside the consumer](gateway.md), [sizing](sizing.md), [true statuses](true-statuses.md), [the manual's contradictions](contradictions.md) |

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/cdcpb"
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding/gzip"
 )
@@ -97,8 +98,8 @@ func TestALargeDeleteInTheMiddleOfAHistoryReadIsNotHeld(t *testing.T) {
 		visited = append(visited, row.CommitTS)
 		return true
 	})
-	if err != nil || !slices.Equal(visited, []uint64{120, 130}) || streams.Load() != 2 {
-		t.Errorf("visited %v on %d streams, of which only the second can abridge; error %v", visited, streams.Load(), err)
+	if err != nil || !slices.Equal(visited, []uint64{120, 130}) || streams.Load() != 1 {
+		t.Errorf("visited %v on %d streams; error %v", visited, streams.Load(), err)
 	}
 }
 
@@ -109,11 +110,15 @@ func TestAHistoryReadRefusesAMessageOverItsLimit(t *testing.T) {
 		stops, refused bool
 	}{
 		"too large":             {limit: valueBytes, refused: true},
-		"while it is withdrawn": {limit: valueBytes, stops: true, refused: true},
+		"while it is withdrawn": {limit: valueBytes, stops: true},
 		"within the limit":      {limit: 2 * valueBytes},
 	} {
+		var withdrawn atomic.Bool
 		store := connect(t, &fakeStore{feed: func(stream cdcpb.ChangeData_EventFeedV2Server) error {
 			request, err := stream.Recv()
+			if err != nil {
+				return err
+			}
 			for _, row := range []*cdcpb.Event_Row{
 				{Type: Committed, Key: []byte("order/1"), CommitTs: 120},
 				{Type: Committed, Key: []byte("order/2"), CommitTs: 130, Value: make([]byte, valueBytes)},
@@ -123,14 +128,21 @@ func TestAHistoryReadRefusesAMessageOverItsLimit(t *testing.T) {
 				message.Events[0].RequestId = request.GetRequestId()
 				_ = stream.Send(message)
 			}
+			if request, err = stream.Recv(); request.GetDeregister() != nil {
+				withdrawn.Store(true)
+				err = stream.Send(errorMessage(&cdcpb.Error{RegionNotFound: new(errorpb.RegionNotFound)}))
+			}
 			<-stream.Context().Done()
 			return err
 		}})
 		request, visits := someHistory, 0
 		request.Messages = &MessageLimit{MaxBytes: test.limit}
 		err := store.History(t.Context(), request, func(*Row) bool { visits++; return !test.stops })
-		if errors.Is(err, ErrMessageTooLarge) != test.refused || (visits == 1) != test.refused || request.Messages.LargestBytes < valueBytes {
+		if errors.Is(err, ErrMessageTooLarge) != test.refused || (visits == 1) != (test.refused || test.stops) || request.Messages.LargestBytes < valueBytes {
 			t.Errorf("%s: %d visits, a message of %d bytes, and error %v", name, visits, request.Messages.LargestBytes, err)
+		}
+		if visits == 1 && !withdrawn.Load() {
+			t.Errorf("%s: the read has returned, and its catch-up may still have a slot", name)
 		}
 	}
 }

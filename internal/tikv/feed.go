@@ -3,6 +3,7 @@ package tikv
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/tikv/client-go/v2/util/codec"
-	"google.golang.org/grpc"
 )
 
 // protocolVersion is what TiKV must hear before it sends batched resolved timestamps.
@@ -54,23 +54,6 @@ type messages interface {
 	receive(*Batch) error
 	Unanswered() time.Duration
 	Hurry(bool)
-}
-
-type grpcMessages struct{ stream grpc.ClientStream }
-
-func (m grpcMessages) receive(batch *Batch) error { return m.stream.RecvMsg(batch) }
-
-func (m grpcMessages) CloseSend() error { return m.stream.CloseSend() }
-
-func (grpcMessages) Unanswered() time.Duration { return 0 }
-
-func (grpcMessages) Hurry(bool) {}
-
-func (m grpcMessages) Send(requests ...[]byte) (err error) {
-	for i := 0; i < len(requests) && err == nil; i++ {
-		err = m.stream.SendMsg(requests[i])
-	}
-	return err
 }
 
 // feedStream is half-closed when its context ends, upon which the node ends its registrations and the stream.
@@ -148,7 +131,7 @@ func (s *feedStream) finish() {
 
 // drain discards what arrives until the stream ends.
 func (s *feedStream) drain() {
-	for s.batch.empty(); s.stream.receive(&s.batch) == nil; {
+	for err := error(nil); err == nil || errors.Is(err, ErrMessageTooLarge); err = s.stream.receive(&s.batch) {
 		s.batch.empty()
 	}
 	s.batch.empty()

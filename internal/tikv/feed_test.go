@@ -188,7 +188,10 @@ func TestEveryStreamEndsWithAHalfClose(t *testing.T) {
 				message.Events[0].RequestId = 1
 				err = errors.Join(err, stream.Send(message))
 			}
-			_, end := stream.Recv()
+			request, end := stream.Recv()
+			if request.GetDeregister() != nil { // It goes unanswered, so the stream is not kept.
+				_, end = stream.Recv()
+			}
 			ended <- errors.Join(err, end, stream.Context().Err())
 			return nil
 		}})

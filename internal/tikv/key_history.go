@@ -2,9 +2,13 @@ package tikv
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -137,4 +141,20 @@ func (r keyReader) fillSome(ctx context.Context, records []record) (count int, _
 		r.valueBytes = max(bytes/values, r.valueBytes/2)
 	}
 	return count, err
+}
+
+// maxGuessedBytes bounds the guess at the size of a compressed message.
+const maxGuessedBytes = 32 << 20
+
+// overReceiveLimit returns the size of a reply that this client refused, or 0. A node gives the same code for other reasons.
+func overReceiveLimit(err error, limit int) (bytes int) {
+	refusal := status.Convert(err)
+	if refusal.Code() != codes.ResourceExhausted {
+		return 0
+	}
+	if strings.HasPrefix(refusal.Message(), "grpc: received message after decompression larger than max") {
+		return max(limit+1, min(2*limit, maxGuessedBytes))
+	}
+	_, _ = fmt.Sscanf(refusal.Message(), "grpc: received message larger than max (%d", &bytes) // leaves 0 for any other
+	return bytes
 }

@@ -23,7 +23,7 @@ const (
 	maxMessageBytes = 256 << 20
 	// windowBytes bounds what one stream buffers unread.
 	windowBytes = 1 << 20
-	// readsInFlightBytes bounds what one connection has on the wire. History comes at the node's own pace, and would otherwise fill the network's queues.
+	// readsInFlightBytes bounds what one connection has on the wire. Its replies would otherwise fill the network's queues.
 	readsInFlightBytes = 1 << 20
 	// readGrace allows for a feed that is silent only because its packets were lost.
 	// Reads that the node is still serving would give up their slots too early.
@@ -69,10 +69,11 @@ func marksTiFlash(label *metapb.StoreLabel) bool {
 type nodeClient struct {
 	address string
 	release releaseVerdict
-	// pages carries those of snapshots, and reads all other reads, such as of old history.
+	// pages carries those of snapshots, histories the catch-ups of old changes, and reads all other reads.
 	// The live feed has a connection of its own, so that it never queues behind them.
-	pages *unary.Conn
-	reads *grpc.ClientConn
+	pages     *unary.Conn
+	histories *historyStreams
+	reads     *grpc.ClientConn
 	// maxTS is the highest timestamp of which raiseMaxTS has told the node.
 	maxTS uint64
 }
@@ -84,7 +85,10 @@ func (n *nodeClient) disconnect() {
 	if n.reads != nil {
 		_ = n.reads.Close()
 	}
-	n.pages, n.reads = nil, nil
+	if n.histories != nil {
+		n.histories.end(errDisconnected)
+	}
+	n.pages, n.histories, n.reads = nil, nil, nil
 }
 
 // updateLocked takes the placement server's latest word on a node.
@@ -112,8 +116,8 @@ func (s *Store) Disconnect(node uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := s.mu.nodes[node]; n != nil {
-		time.AfterFunc(readGrace, (&nodeClient{pages: n.pages, reads: n.reads}).disconnect)
-		n.pages, n.reads = nil, nil
+		time.AfterFunc(readGrace, (&nodeClient{pages: n.pages, histories: n.histories, reads: n.reads}).disconnect)
+		n.pages, n.histories, n.reads = nil, nil, nil
 	}
 }
 
@@ -169,13 +173,13 @@ func (s *Store) pageConn(ctx context.Context, node uint64) (*unary.Conn, error) 
 	defer s.mu.Unlock()
 	n := s.mu.nodes[node]
 	if address := n.address; n.pages == nil || n.pages.Spent() {
-		dial := func(ctx context.Context) (net.Conn, error) { return s.dialPages(ctx, address) }
+		dial := func(ctx context.Context) (net.Conn, error) { return s.dialReads(ctx, address) }
 		n.pages = unary.Open(unary.Server{Authority: address, Secure: s.config.TLS.CA != "", Dial: dial, ConnectTimeout: connectTimeout})
 	}
 	return n.pages, nil
 }
 
-func (s *Store) dialPages(ctx context.Context, address string) (net.Conn, error) {
+func (s *Store) dialReads(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := s.dialNode(ctx, address)
 	if err == nil {
 		limitRetransmission(conn)

@@ -32,7 +32,6 @@ func TestPagesFollowANodeToItsNewAddress(t *testing.T) {
 
 // Hundreds of large pages on the wire would silence the live feeds behind them.
 func TestEachConnectionHasASmallWindow(t *testing.T) {
-	const want = 1 << 20
 	for name, call := range map[string]func(context.Context, *Store){
 		"page":    func(ctx context.Context, s *Store) { _, _ = s.ReadPage(ctx, PageRequest{Route: wholeRoute}) },
 		"history": func(ctx context.Context, s *Store) { _ = s.History(ctx, someHistory, nil) },
@@ -52,6 +51,10 @@ func TestEachConnectionHasASmallWindow(t *testing.T) {
 			}
 			defer func() { _ = node.Close() }()
 			go call(t.Context(), connect(t, &fakeStore{nodeAddress: node.Addr().String()}))
+			want := uint32(1 << 20)
+			if name == "history" { // Each slot has a connection.
+				want /= 4
+			}
 			if got := offeredWindow(t, node); got != want {
 				t.Errorf("the node may send %d bytes unanswered, want %d", got, want)
 			}

@@ -24,7 +24,7 @@ func (j *judge) retryRate(c scenario.Check) report.Check {
 		fail(&verdict, "puller %d had %d requests for shard %d rejected around %.1f s", rejected.Puller, rejected.Count, rejected.Shard, j.at(rejected.At))
 	}
 	if float64(reads.Count)/windowS > verdict.Bound {
-		fail(&verdict, "puller %d opened %d streams to read shard %d around %.1f s", reads.Puller, reads.Count, reads.Shard, j.at(reads.At))
+		fail(&verdict, "puller %d began %d reads of shard %d around %.1f s", reads.Puller, reads.Count, reads.Shard, j.at(reads.At))
 	}
 	if len(feeds) > maxFeedOpenings {
 		fail(&verdict, "puller %d opened %d feeds from node %d around %.1f s", feeds[0].Puller, len(feeds), feeds[0].Node, j.at(feeds[0].At))

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/cdcpb"
+
 	"github.com/fairfeed/fairfeed/lab/judge"
 	"github.com/fairfeed/fairfeed/lab/scenario"
 	"github.com/fairfeed/fairfeed/lab/store/control"
@@ -39,7 +41,7 @@ func (c *cluster) retryFailures() string {
 }
 
 func TestPlantedReconnectingLoopsAreCaughtEvenDuringAFault(t *testing.T) {
-	for want, shards := range map[string][]float64{"feeds from node 0": {19, 20}, "streams to read shard": {20}} {
+	for want, shards := range map[string][]float64{"feeds from node 0": {19, 20}, "reads of shard": {20}} {
 		t.Run(want, func(t *testing.T) {
 			c := blockedCluster(t)
 			c.until("the loop fails retry_rate", func() bool {
@@ -48,6 +50,18 @@ func TestPlantedReconnectingLoopsAreCaughtEvenDuringAFault(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPlantedLoopOfReadsIsCaughtOnOneStream(t *testing.T) {
+	c := blockedCluster(t)
+	stream, request := must(c.openFeed(c.ctx, c.regionAt(0))), c.registration(c.regionAt(20), c.now())
+	c.until("the loop fails retry_rate", func() bool {
+		request.RequestId++
+		must(0, stream.Send(request))
+		must(0, stream.Send(&cdcpb.ChangeDataRequest{RegionId: request.RegionId, RequestId: request.RequestId, Request: &cdcpb.ChangeDataRequest_Deregister_{Deregister: new(cdcpb.ChangeDataRequest_Deregister)}}))
+		failures := c.retryFailures()
+		return strings.Contains(failures, "reads of shard") && slices.ContainsFunc(c.record().Repeats, func(r control.Repeat) bool { return r.Kind == control.OnNewRead })
+	})
 }
 
 func TestRecordTellsTheKindsOfRepeatApart(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -23,7 +22,7 @@ const (
 	historyPatience = 15 * time.Second
 	// A job's first shards wait for company. All readers of a shard meet its gap within gatherFor, and each would find a slot free.
 	gatherFor, gatheredShards = 60 * time.Millisecond, 8
-	// A node's message of up to smallMessageBytes needs no memory of the gate's. gRPC holds a larger one messageCopies times.
+	// A node's message of up to smallMessageBytes needs no memory of the gate's. A larger one is held as it came, and in a page.
 	smallMessageBytes, messageCopies = 256 << 10, 2
 	// So many of a puller's reads take any message. Few nodes never have more under way, and are spared the refusals.
 	unboundedReads = 2
@@ -51,6 +50,7 @@ type History struct {
 	extended time.Time
 	// messageBytes would hold the messages of its recent reads.
 	messageBytes atomic.Int64
+	usual        usualShard
 }
 
 // historyState is how far a task is to be read, and has been.
@@ -66,6 +66,8 @@ type historyState struct {
 	pause *pause
 	// shared says that other jobs had a share in that read, and are likely to come back for the next.
 	shared bool
+	// long says that the shard is written so much that its read is announced as long work.
+	long bool
 	// messageBytes would hold those of its last read.
 	messageBytes int
 }
@@ -105,13 +107,7 @@ func (r *read) messageMemory() int64 {
 	return min(messageCopies*int64(max(r.messageBytes-smallMessageBytes, 0)), r.job.pool.Gate.Memory()/messageParts)
 }
 
-// lacksRoomForLocks reports whether r might refuse a message of open locks. A catch-up brings them all, and the job's earlier messages give no warning.
-func (r *read) lacksRoomForLocks() bool {
-	large, bounded := r.job.pool.HasLargeLocks, 0 < r.messageBytes && r.messageBytes < tikv.MaxHistoryMessageBytes
-	return bounded && large != nil && large(r.task.span.Start, smallMessageBytes/2)
-}
-
-// learn follows a read of t. A node puts together what has piled up, so its messages vary.
+// learn follows a read of t. Its next rows may be somewhat larger.
 func (h *History) learn(t *task, largestBytes int) {
 	t.history.messageBytes = min(largestBytes*3/2, tikv.MaxHistoryMessageBytes)
 	h.messageBytes.Store(max(int64(t.history.messageBytes), h.messageBytes.Load()*3/4))
@@ -155,45 +151,62 @@ func (h *History) advance(r *read, page Page) Page {
 	return page
 }
 
-// read goes on with its task's paused catch-up. Otherwise it waits for a slot, or for another job's read of the same shard to take it along.
-func (h *History) read(_ context.Context, r *read) error {
-	sharing := &r.job.pool.sharing
-	own := &historyReader{read: r, source: h, served: make(chan error, 1)}
-	paused := r.task.history.pause
-	if r.task.history.pause = nil; paused.awaits(r.task) {
-		return paused.resume(own)
+// perform goes on with a task's paused catch-up, or else starts a run. It passes the reads on as they are served, by that or by other jobs' runs.
+func (h *History) perform(ctx context.Context, reads []*read) {
+	served, readers := make(chan *read, len(reads)), make([]*historyReader, len(reads))
+	for i, r := range reads {
+		readers[i] = &historyReader{read: r, source: h, served: served}
 	}
-	if r.lacksRoomForLocks() {
-		r.task.history.messageBytes = tikv.MaxHistoryMessageBytes
-		return errPlanAgain
+	job, t := reads[0].job, reads[0].task
+	paused := t.history.pause
+	if t.history.pause = nil; paused.awaits(t) {
+		paused.resume(readers[0])
+	} else {
+		job.readers.Go(newHistoryRun(readers).perform) // it may outlast these reads
 	}
-	r.inLine, own.stopWaiting = context.WithCancel(r.inLine)
-	defer own.stopWaiting()
-	sharing.add(own)
-	if t := r.task; t.number <= gatheredShards && !t.begun || t.history.shared {
-		wait.Sleep(r.inLine, gatherFor)
+	for left := len(reads); left > 0; {
+		batch := []*read{<-served}
+		for len(served) > 0 {
+			batch = append(batch, <-served)
+		}
+		checkSafepoint(ctx, batch)
+		left -= len(batch)
+		job.finished <- batch
 	}
-	ticket, err := r.acquire()
-	switch taken := !sharing.remove(own); {
-	case taken && err == nil:
-		ticket.Release()
-	case taken:
-	case err != nil:
-		return err
-	default:
-		call := newHistoryCall(append([]*historyReader{own}, sharing.takeAlong(own)...))
-		r.job.readers.Go(func() { call.run(ticket) }) // it may outlast this read
-	}
-	return <-own.served
 }
 
-// historyReader is a read of history that waits to be served, by its own slot or another's.
+// checkSafepoint checks some reads of one job by the oldest.
+func checkSafepoint(ctx context.Context, reads []*read) {
+	var oldest *read
+	for _, r := range reads {
+		if r.err == nil && (oldest == nil || r.oldest < oldest.oldest) {
+			oldest = r
+		}
+	}
+	if oldest == nil {
+		return
+	}
+	err := oldest.checkSafepoint(ctx)
+	for _, r := range reads {
+		r.err = cmp.Or(r.err, err)
+	}
+}
+
+// historyReader is a read of history that waits to be served, by its own run or another's.
 type historyReader struct {
 	*read
-	source      *History
-	stopWaiting func()
-	// served gets the outcome. Until then, the read's result belongs to whoever has the slot.
-	served chan error
+	source *History
+	run    *historyRun
+	// shard is that of its task, which only whoever serves the read may look at.
+	shard uint64
+	// served gets the read, and never blocks. Until then, the read's result and error belong to whoever has the slot.
+	served chan<- *read
+}
+
+// fail serves r without a page.
+func (r *historyReader) fail(err error) {
+	r.err = err
+	r.served <- r.read
 }
 
 // span is the keys that r would read. A key that is partly delivered is finished on its own.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
-	"github.com/fairfeed/fairfeed/internal/schedule/slots"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -21,19 +20,20 @@ const (
 	cutFlow = maxFlow / 4
 )
 
-// historyCall is the use of one slot for history. It makes one result at a time for all of its readers.
+// historyCall is one catch-up, or one read of a long key. It makes one result at a time for all of its readers.
 type historyCall struct {
 	pool *Pool
-	// opener is a copy of the read that got the slot, which may be over before the call is.
-	opener  read
-	request tikv.HistoryRequest
+	run  *historyRun
+	// messageBytes is the largest message for which its first reader has memory.
+	messageBytes int
+	request      tikv.HistoryRequest
 	// readers wait for pages. There are none once a pause has run out.
 	readers []*historyReader
 	shared  bool
 	pages   *historyPages
-	// flowing is when the first row came, and keptBytes the gate's memory that it has taken over from its opener.
+	// flowing is when the first row came, and linkBytes what all have taken.
 	flowing   time.Time
-	keptBytes int64
+	linkBytes int64
 	// firstKey is that row's, until the call has offered its tasks a cut.
 	firstKey string
 }
@@ -42,8 +42,7 @@ type historyCall struct {
 func newHistoryCall(readers []*historyReader) *historyCall {
 	first := readers[0]
 	span, long := first.span()
-	c := &historyCall{pool: first.job.pool, opener: *first.read, readers: readers, shared: len(readers) > 1}
-	c.opener.task = &task{span: first.task.span, route: first.task.route, stalls: first.task.stalls} // its job goes on writing other fields
+	c := &historyCall{pool: first.job.pool, run: first.run, messageBytes: first.messageBytes, readers: readers, shared: len(readers) > 1}
 	c.request = tikv.HistoryRequest{
 		Route: first.task.route, Span: span, Long: long, From: math.MaxUint64, Messages: &tikv.MessageLimit{MaxBytes: first.messageBytes},
 	}
@@ -62,20 +61,12 @@ func newHistoryCall(readers []*historyReader) *historyCall {
 	return c
 }
 
-func (c *historyCall) run(ticket *slots.Ticket) {
-	err := c.opener.inSlot(ticket, func(ctx context.Context, heard func()) error {
-		c.request.Heard, c.request.Anchored = heard, c.pool.Registered != nil && !c.pool.Registered(c.request.Route)
-		if c.request.Long {
-			return c.readVersions(ctx)
-		}
-		return c.catchUp(ctx)
-	})
-	if c.keptBytes > 0 {
-		c.pool.Gate.Settle(c.opener.job.request.memory(-c.keptBytes))
+func (c *historyCall) read(ctx context.Context, stream *tikv.HistoryRun, heard func()) error {
+	c.request.Run, c.request.Heard, c.request.Anchored = stream, heard, c.pool.Registered != nil && !c.pool.Registered(c.request.Route)
+	if c.request.Long {
+		return c.readVersions(ctx)
 	}
-	if len(c.readers) > 0 {
-		c.serve(err)
-	}
+	return c.catchUp(ctx)
 }
 
 // readVersions reads a long key, oldest first.
@@ -113,6 +104,7 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 		}
 		bytes := row.Size() + 2*changeOverheadBytes
 		c.readers[0].linkBytes += int64(bytes)
+		c.linkBytes += int64(bytes)
 		switch {
 		case c.pages.endsBefore(row.Key):
 			stopped = true
@@ -129,7 +121,6 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 	if key := c.pages.postponed; key != "" { // Keys like it are read one after another, each in many calls.
 		c.offerCut(keys.Range{Start: c.pages.request.Span.Start, End: key})
 	}
-	c.pages.whole = stopped
 	return err
 }
 
@@ -137,31 +128,32 @@ func (c *historyCall) owes(row *tikv.Row) bool {
 	return slices.ContainsFunc(c.readers, func(r *historyReader) bool { return r.source.owes(r.read, row.Key, row.CommitTS) })
 }
 
-// serve gives the readers their result, or the error. It must not touch them afterwards.
+// serve gives the readers their result, or the error, with the run's next flush. It must not touch them afterwards.
 func (c *historyCall) serve(err error) {
+	if len(c.readers) == 0 {
+		return
+	}
 	result, messages := c.pages.finish(c.readers), c.request.Messages
 	outgrown, expectedBytes := errors.Is(err, tikv.ErrMessageTooLarge), messages.LargestBytes
 	if outgrown { // The first large message is seldom the largest.
 		expectedBytes *= 2
 	}
 	for _, r := range c.readers {
-		r.result, r.task.deserted, r.task.history.shared = result, c.opener.task.deserted, c.shared
-		if bounded := messages.MaxBytes == c.opener.messageBytes; !c.request.Long && (bounded || messages.LargestBytes <= r.messageBytes) {
+		r.result, r.task.deserted, r.task.history.shared = result, c.run.opener.task.deserted, c.shared
+		if bounded := messages.MaxBytes == c.messageBytes; !c.request.Long && (bounded || messages.LargestBytes <= r.messageBytes) {
 			r.source.learn(r.task, expectedBytes)
 		}
 		switch {
-		case err == nil || outgrown && c.pages.whole:
-			r.served <- nil
+		case err == nil:
 		case outgrown:
-			r.served <- errPlanAgain
+			r.err = errPlanAgain
 		case c.request.Long && errors.Is(err, tikv.ErrVersionsHidden):
-			r.task.history.versionsHidden = true
-			r.served <- errPlanAgain
+			r.task.history.versionsHidden, r.err = true, errPlanAgain
 		default:
-			r.served <- r.task.setback(err)
+			r.err = r.task.setback(err)
 		}
 	}
-	c.readers = nil
+	c.run.served, c.readers = append(c.run.served, c.readers...), nil
 }
 
 // offerCut lets more slots read what follows the keys that were read. One slot may read a hot shard no faster than it is written.
@@ -175,7 +167,7 @@ func (c *historyCall) offerCut(read keys.Range) {
 // pauseAt serves the keys before key, and reports whether any reader has then come back for more. The store
 // does not page a catch-up, so one that ends wastes the megabytes on their way, and the next must be set up again.
 func (c *historyCall) pauseAt(key string) bool {
-	if flowed := time.Since(c.flowing); flowed > cutFlow && c.firstKey != "" && c.opener.slotWait < flowed {
+	if flowed := time.Since(c.flowing); flowed > cutFlow && c.firstKey != "" && c.run.opener.slotWait < flowed {
 		c.offerCut(keys.Range{Start: c.firstKey, End: key})
 		c.firstKey = ""
 	}
@@ -190,11 +182,9 @@ func (c *historyCall) pauseAt(key string) bool {
 			r.task.history.pause, expected = p, expected+1
 		}
 	}
-	if c.keptBytes == 0 {
-		c.keptBytes = c.opener.paid.Memory
-		c.pool.Gate.Settle(c.opener.job.request.memory(c.keptBytes))
-	}
 	c.serve(nil)
+	c.run.dismiss(errPlanAgain)
+	c.run.flush()
 	for timeout := time.After(maxPause); len(c.readers) < expected; {
 		select {
 		case r := <-p.back:
@@ -235,14 +225,15 @@ func (p *pause) lasts() bool {
 func (p *pause) awaits(t *task) bool { return p.lasts() && t.span.Start >= p.key }
 
 // resume pays only for r's share of the link, since the catch-up has kept its memory.
-func (p *pause) resume(r *historyReader) error {
-	if err := r.pay(queue.Cost{Bytes: r.cost.Bytes, Repair: r.cost.Repair}); err != nil {
-		return err
+func (p *pause) resume(r *historyReader) {
+	if err := r.pay(queue.Cost{Bytes: r.cost.Bytes}); err != nil {
+		r.fail(err)
+		return
 	}
 	select {
 	case p.back <- r:
-		return <-r.served
 	case <-p.over:
-		return errPlanAgain
+		r.job.pool.Gate.Settle(queue.Cost{Bytes: -r.paid.Bytes})
+		r.fail(errPlanAgain)
 	}
 }

@@ -30,9 +30,8 @@ type historyPages struct {
 	bytes, maxBytes, grownBytes, largestRow int
 	// keyBytes is the key's part of bytes, and skippedBytes counts its changes that nobody wants.
 	keyBytes, skippedBytes int
-	// upTo is as far as any reader wants a key. whole says that the catch-up was stopped, and its later errors spoil nothing.
-	upTo  uint64
-	whole bool
+	// upTo is as far as any reader wants a key.
+	upTo uint64
 	// postponed is the key that was left for reads of its own, if any.
 	postponed string
 }

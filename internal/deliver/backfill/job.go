@@ -4,7 +4,7 @@
 // consumer keeps no slot, and every page is progress that is never lost.
 //
 // A Job's router finds the shards, and keeps a task for each on the node that leads it. The job
-// starts a read of its Source, a Snapshot or a History, for one task after another. The
+// starts a read of its Source, a Snapshot or a History, for one task after another. Short reads of history go in runs that share a slot. The
 // results wait in its outbox for the receiver, and what is left of each task goes back to the router.
 // A snapshot's job also has a scan, through which it gives pages to other snapshots, and gets theirs.
 package backfill
@@ -52,8 +52,6 @@ type Pool struct {
 	// Long, if set, reports whether the changes above ts in the shard of key are likely to be many.
 	Long  func(key string, ts uint64) bool
 	Costs Costs
-	// HasLargeLocks, if set, reports whether the open transactions in the shard of key hold over so many bytes.
-	HasLargeLocks func(key string, bytes int64) bool
 	// Registered, if set, reports whether the feed has a live registration of a route's shard.
 	Registered func(tikv.Route) bool
 	// LookupNear, if set, is Store.Lookup with followers in the puller's zone in place of leaders in others.
@@ -123,9 +121,9 @@ type Job struct {
 	began       time.Time
 	ownPriority queue.Priority
 
-	// A reader performs one read after another, since growing a new goroutine's stack costs as much as decoding a page.
+	// A reader performs one run of reads after another, since growing a new goroutine's stack costs as much as decoding a page.
 	readers           sync.WaitGroup
-	started, finished chan *read
+	started, finished chan []*read
 	// lenient is the context of its calls to nodes, which ends its source's grace after the job does.
 	lenient context.Context
 	// reservedBytes is the memory of its unfinished reads, and meanBytes what its recent ones took of the link.
@@ -137,12 +135,12 @@ type Job struct {
 
 // NewJob returns a job that has not started.
 func (p *Pool) NewJob(request Request) *Job {
-	j := &Job{pool: p, request: request, started: make(chan *read), finished: make(chan *read), began: time.Now(), ownPriority: request.Lane.Priority}
+	j := &Job{pool: p, request: request, started: make(chan []*read), finished: make(chan []*read), began: time.Now(), ownPriority: request.Lane.Priority}
 	j.meanBytes = min(cmp.Or(p.lastMeanBytes.Load(), minPageBytes), minPageBytes)
 	if snapshot, ok := request.Source.(*Snapshot); ok {
 		j.scan = newScan(j, snapshot)
 	}
-	j.routes = router{pool: p, request: &j.request, status: &j.status, demand: &j.demand, scan: j.scan, fresh: request.Ranges}
+	j.routes = router{pool: p, share: j.share, request: &j.request, status: &j.status, demand: &j.demand, scan: j.scan, fresh: request.Ranges}
 	j.outbox = outbox{pool: p, share: j.share, request: &j.request, routes: &j.routes, status: &j.status, pages: make(chan []Page), done: make(chan struct{}, 1)}
 	j.status.mu.frontier = request.Ranges.Span().Start
 	j.status.mu.tasks, j.status.mu.reads = make(map[*task]string), make(map[*read]uint64)
@@ -206,8 +204,12 @@ func (j *Job) run(ctx context.Context) error {
 			j.routes.lookAhead(ctx)
 		case <-j.outbox.done:
 			j.outbox.endBatch()
-		case r := <-j.finished:
-			if err := j.collect(r); err != nil {
+		case reads := <-j.finished:
+			var err error
+			for _, r := range reads {
+				err = cmp.Or(err, j.collect(r))
+			}
+			if err != nil {
 				return err
 			}
 		case <-shared:
@@ -235,28 +237,44 @@ func (j *Job) dispatch(ctx context.Context) {
 		if t == nil {
 			return
 		}
-		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), turn: j.turn(t), result: new(result)}
-		r.inLine, t.withdraw = context.WithCancelCause(t.node.inLine)
-		j.request.Source.plan(r, j.demand.pageBytes(j.pool.amongAll(share)))
-		r.cost = j.request.memory(int64(r.maxBytes) + r.messageMemory())
-		r.cost.Bytes = min(j.meanBytes, int64(r.maxBytes))
-		j.reservedBytes += r.cost.Memory
+		run := j.planRun(t, j.demand.pageBytes(j.pool.amongAll(share)))
 		select {
-		case j.started <- r:
+		case j.started <- run:
 		default:
 			j.readers.Go(func() {
-				for ; r != nil; r = <-j.started {
-					r.perform(ctx)
-					j.finished <- r
+				for ; run != nil; run = <-j.started {
+					j.request.Source.perform(ctx, run)
 				}
 			})
 		}
 	}
 }
 
+// planRun returns a read of t, and of the tasks that are to follow it on its slot.
+func (j *Job) planRun(t *task, mostBytes int) []*read {
+	plan := func(t *task) *read {
+		r := &read{job: j, task: t, wanted: j.request.Ranges.Clip(t.span), turn: j.turn(t), inLine: t.node.inLine, result: new(result)}
+		j.request.Source.plan(r, mostBytes)
+		return r
+	}
+	first := plan(t)
+	first.cost = j.request.memory(int64(first.maxBytes) + first.messageMemory())
+	first.cost.Bytes = min(j.meanBytes, int64(first.maxBytes))
+	j.reservedBytes += first.cost.Memory
+	most, bytesEach := j.request.Source.followers(first, mostBytes)
+	run := []*read{first}
+	for _, t := range j.routes.lendFollowers(t, most) {
+		r := plan(t)
+		r.cost = j.request.memory(followerMemory(bytesEach))
+		r.cost.Bytes = bytesEach
+		j.reservedBytes += r.cost.Memory
+		run = append(run, r)
+	}
+	return run
+}
+
 // collect takes a finished read, and returns its error if that ends the job.
 func (j *Job) collect(r *read) error {
-	r.task.withdraw(nil)
 	j.routes.returned(r.task)
 	j.reservedBytes -= r.cost.Memory
 	if r.err == nil {
@@ -299,9 +317,11 @@ func (j *Job) stop() {
 		close(j.finished)
 	}()
 	j.outbox.close()
-	for r := range j.finished {
-		j.routes.returned(r.task)
-		r.discard()
+	for reads := range j.finished {
+		for _, r := range reads {
+			j.routes.returned(r.task)
+			r.discard()
+		}
 	}
 	j.lists.dropAll()
 }

@@ -41,8 +41,10 @@ type Source interface {
 	adopt(t *task)
 	// plan sets r.maxBytes for the next page of r's task, to more than mostBytes only if one row needs it.
 	plan(r *read, mostBytes int)
-	// read calls r.acquire, and replaces r.result if it has pages. An error is final unless it is a setback.
-	read(ctx context.Context, r *read) error
+	// followers returns how many other tasks may be read on r's slot after it, and what each is expected to take of the link.
+	followers(r *read, mostBytes int) (most int, bytesEach int64)
+	// perform sends each read of a run to its job's finished, with its result or its error. An error is final unless it is a setback.
+	perform(ctx context.Context, run []*read)
 	// advance returns what r's task is owed of a page of r's result, and moves the task past that.
 	advance(r *read, page Page) Page
 }
@@ -91,17 +93,6 @@ type read struct {
 	taken int
 }
 
-func (r *read) perform(ctx context.Context) {
-	r.err = r.job.request.Source.read(ctx, r)
-	r.job.pool.Gate.Settle(queue.Cost{Bytes: r.linkBytes - r.paid.Bytes, Memory: -r.paid.Memory, Repair: r.paid.Repair})
-	if r.err == nil {
-		r.err = r.checkSafepoint(ctx)
-	}
-	if r.job.scan != nil {
-		r.job.scan.end(r)
-	}
-}
-
 // nextPage reports false after the last page.
 func (r *read) nextPage() (_ Page, ok bool) {
 	if r.taken == len(r.result.pages) {
@@ -132,7 +123,7 @@ func (r *read) pay(cost queue.Cost) error {
 }
 
 // acquire pays, and then waits for a slot on the task's node.
-func (r *read) acquire() (*slots.Ticket, error) {
+func (r *read) acquire(owner uint64) (*slots.Ticket, error) {
 	if err := r.pay(r.cost); err != nil {
 		return nil, err
 	}
@@ -141,10 +132,6 @@ func (r *read) acquire() (*slots.Ticket, error) {
 	j.pool.slotWaits.Add(1)
 	defer j.pool.slotWaits.Add(-1)
 	defer func(asked time.Time) { r.slotWait = time.Since(asked) }(time.Now())
-	owner := r.turn.Owner
-	if _, history := j.request.Source.(*History); history && j.pool.Long != nil && j.pool.Long(t.span.Start, r.oldest) {
-		owner = slots.LongOwner
-	}
 	return j.pool.Slots.Acquire(r.inLine, slots.Task{
 		Node: t.route.Node, Class: r.turn.Class, Priority: r.turn.Priority, Owner: owner, Rank: r.turn.Rank, Since: t.since, Due: t.due,
 	})
@@ -174,7 +161,7 @@ func (r *read) inSlot(ticket *slots.Ticket, call func(_ context.Context, heard f
 	}
 	r.task.deserted = leader.stop() && err != nil
 	switch refusal, _ := errors.AsType[*tikv.ShardError](err); {
-	case r.job.lenient.Err() != nil || r.task.deserted || errors.Is(err, tikv.ErrMessageTooLarge):
+	case r.job.lenient.Err() != nil || r.task.deserted:
 		time.AfterFunc(r.job.request.Source.grace(), ticket.Release)
 	case refusal != nil && refusal.Reason == tikv.Busy:
 		ticket.Refused()

@@ -278,14 +278,3 @@ func TestAReadOfHistoryTakesMemoryForItsMessagesFirst(t *testing.T) {
 		}
 	}
 }
-
-func TestHistoryBehindAHugeTransactionIsReadOnce(t *testing.T) {
-	store := &crowdedStore{fakeStore: newFakeStore(1, 100), messageBytes: 5 << 20}
-	run(t, store.fakeStore, func(f *fixture) {
-		f.Store, f.Gate, f.HasLargeLocks = store, newGate(32<<20), func(string, int64) bool { return true }
-		f.read(history(keyRange(0, keyCount)))
-	})
-	if store.refused > 0 {
-		t.Errorf("%d reads refused a message, and were made again", store.refused)
-	}
-}

@@ -22,6 +22,8 @@ const (
 	minTasks, maxTasks = 64, 4096
 	// Only readsPerSlot of a slot's shards hold memory: one to run, and one to follow it. So a hung node ties up little.
 	readsPerSlot = 2
+	// Runs of history need up to so many times more in hand. A job has those only within one part in taskParts of its memory.
+	runsWiden, taskParts, taskBytes = 5, 8, 512
 )
 
 var backoff = wait.Backoff{First: 100 * time.Millisecond, Max: time.Second}
@@ -44,7 +46,7 @@ type task struct {
 	cutAfter keys.Range
 	route    tikv.Route
 	node     *node
-	// withdraw ends the wait of its read.
+	// withdraw ends the wait of a snapshot's read.
 	withdraw context.CancelCauseFunc
 	// number is its place in the job's order, from 1. It survives retries and splits, as do its times.
 	number     int
@@ -58,6 +60,8 @@ type task struct {
 	looks int
 	// deserted says that its last read went unanswered until the shard's leader had left the node.
 	deserted bool
+	// follows says that its read is in the run of another's.
+	follows bool
 
 	snapshot snapshotState
 	history  historyState
@@ -69,6 +73,8 @@ type node struct {
 	// ready is those that await their next read, in the order of compareTurns, and reads those that have one.
 	ready []*task
 	reads map[*task]struct{}
+	// followers counts the reads that ask for no slot of their own.
+	followers int
 	// allReads counts those of all the pool's jobs there.
 	allReads *atomic.Int64
 	// inLine is the context in which its reads wait for the gate and a slot. Recall ends those waits.
@@ -100,6 +106,8 @@ type router struct {
 	request *Request
 	status  *status
 	demand  *demand
+	// share gives the job's memory.
+	share func() int64
 	// scan is the job's, and may be nil.
 	scan *scan
 	// life ends with the job.
@@ -116,6 +124,8 @@ type router struct {
 	outdated  bool
 	// inHand counts the unfinished tasks, and numbered all there have been.
 	inHand, numbered int
+	// lately is about how many it has finished in the last extendAfter.
+	lately float64
 }
 
 func (r *router) finished() bool {
@@ -143,7 +153,7 @@ func (r *router) next() *task {
 	var idlest *node
 	maxReads := readsPerSlot * r.pool.Slots.Cap()
 	for _, n := range r.nodes {
-		if len(n.ready) == 0 || len(n.reads) >= maxReads {
+		if len(n.ready) == 0 || len(n.reads)-n.followers >= maxReads {
 			continue
 		}
 		if n.ready[0].hurried {
@@ -184,7 +194,29 @@ func (r *router) lend(t *task) *task {
 	return t
 }
 
+// lendFollowers takes up to most tasks that are next on first's node, and as likely to be short. It leaves enough for the node's other slots.
+func (r *router) lendFollowers(first *task, most int) []*task {
+	n := first.node
+	most = min(most, len(n.ready), (len(n.ready)+len(n.reads)-1)/(readsPerSlot*r.pool.Slots.Cap()))
+	count := 0
+	for ; count < most && first.ordinary() && n.ready[count].ordinary(); count++ {
+		r.lend(n.ready[count]).follows = true
+	}
+	taken := n.ready[:count]
+	n.ready, n.followers = n.ready[count:], n.followers+count
+	return taken
+}
+
+// ordinary reports whether nothing sets t apart from a shard that has not been tried.
+func (t *task) ordinary() bool {
+	return !t.begun && !t.hurried && t.failures == 0 && !t.history.long && t.history.messageBytes <= smallMessageBytes && !t.route.Fragile()
+}
+
 func (r *router) returned(t *task) {
+	if t.follows {
+		t.follows = false
+		t.node.followers--
+	}
 	delete(t.node.reads, t)
 	t.node.allReads.Add(-1)
 }
@@ -224,6 +256,7 @@ func (r *router) drop(t *task) {
 	t.shard.tasks--
 	r.status.track(t, keys.Range{})
 	if t.shard.tasks == 0 {
+		r.lately++
 		r.status.finishShard()
 		r.pool.Costs.record(t.route.Node, t.shard.slotTime)
 	}
@@ -245,26 +278,36 @@ func (r *router) retry(t *task, waitingFor string) {
 func (r *router) turnToLeader(t *task) { r.retries = append(r.retries, t) }
 
 func (r *router) poll(ctx context.Context) {
+	r.lately *= 1 - float64(pollInterval)/float64(extendAfter)
 	r.sweep()
 	r.leaveSilentNodes(ctx)
 	r.routeRetries(ctx)
 	r.lookAhead(ctx)
 }
 
-// window returns how many tasks the job may have in hand.
+// window returns how many tasks the job may have in hand, if they are read one by one.
 func (r *router) window() int {
 	return min(max(tasksPerSlot*r.pool.Slots.Cap()*len(r.nodes), minTasks), maxTasks)
 }
 
+// widening returns how many times more it may have for runs. A job that is slow has no use for those, and each shard in hand
+// is read only as far as the store had resolved it then.
+func (r *router) widening() int {
+	if r.scan != nil {
+		return 1
+	}
+	return min(1+min(int(r.lately), int(r.pool.amongAll(r.share())/taskParts/taskBytes))/r.window(), runsWiden)
+}
+
 // lookAhead finds routes for new shards, once a quarter of the window is free.
 func (r *router) lookAhead(ctx context.Context) {
-	perNode, piledUp := tasksPerSlot*r.pool.Slots.Cap(), 0
+	times := r.widening()
+	window, perNode, piledUp := times*r.window(), times*tasksPerSlot*r.pool.Slots.Cap(), 0
 	for _, n := range r.nodes {
 		piledUp += max(len(n.ready)-perNode, 0)
 	}
-	window := r.window()
 	room := window + min(piledUp, r.request.Source.maxPiledUp()) - r.inHand
-	if room < window/4 || len(r.fresh) == 0 {
+	if room < min(window/4, tikv.MaxLookup) || len(r.fresh) == 0 {
 		return
 	}
 	routes, rest, err := r.lookUpFresh(ctx, min(room, tikv.MaxLookup))

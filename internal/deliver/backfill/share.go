@@ -21,15 +21,15 @@ func (s *sharedReads) add(r *historyReader) {
 	if s.waiting == nil {
 		s.waiting = make(map[uint64][]*historyReader)
 	}
-	s.waiting[r.task.route.Shard] = append(s.waiting[r.task.route.Shard], r)
+	s.waiting[r.shard] = append(s.waiting[r.shard], r)
 }
 
 // remove reports false if r has been taken along.
 func (s *sharedReads) remove(r *historyReader) bool {
-	return len(s.take(r.task.route.Shard, func(other *historyReader) bool { return other == r })) > 0
+	return len(s.take(r.shard, func(other *historyReader) bool { return other == r })) > 0
 }
 
-// takeAlong returns the readers that can share first's slot, and ends their own waits.
+// takeAlong returns the readers that can share first's slot. A run that has lost all of its readers waits no longer.
 func (s *sharedReads) takeAlong(first *historyReader) []*historyReader {
 	route := first.task.route
 	span, _ := first.span()
@@ -42,7 +42,9 @@ func (s *sharedReads) takeAlong(first *historyReader) []*historyReader {
 		return onTheWay && r.task.route == route && r.oldest >= floor && r.source.PreviousValues == first.source.PreviousValues
 	})
 	for _, r := range others {
-		r.stopWaiting()
+		if r.run.untaken.Add(-1) == 0 {
+			r.run.stopWaiting()
+		}
 	}
 	return others
 }

@@ -126,7 +126,7 @@ func TestWhichReadsAreTakenAlong(t *testing.T) {
 	} {
 		reader := func(start string, from uint64, previousValues bool) *historyReader {
 			t := &task{span: keys.Range{Start: start, End: "q"}, route: tikv.Route{Range: c.shard}, history: historyState{newest: 1000}}
-			return &historyReader{read: &read{oldest: from, task: t}, source: &History{PreviousValues: previousValues}, stopWaiting: func() {}}
+			return &historyReader{read: &read{oldest: from, task: t}, source: &History{PreviousValues: previousValues}, run: new(historyRun)}
 		}
 		var shared sharedReads
 		shared.add(reader(c.start, c.from, c.previousValues))

@@ -44,6 +44,8 @@ type fakeStore struct {
 	valueBytes, versions func(key int) int
 	// One call in troubleEvery fails, hangs, meets a lock or splits a shard; 0 is never.
 	troubleEvery int
+	// instant leaves out the time that a read takes.
+	instant bool
 
 	mu        sync.Mutex
 	random    *rand.Rand
@@ -155,7 +157,9 @@ func (s *fakeStore) serve(ctx context.Context, route tikv.Route, span keys.Range
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	time.Sleep(time.Duration(1+s.roll(30)) * time.Millisecond)
+	if !s.instant {
+		time.Sleep(time.Duration(1+s.roll(30)) * time.Millisecond)
+	}
 	if s.troubled() {
 		s.split(s.roll(keyCount))
 	}

@@ -135,7 +135,7 @@ func (b *borrower) measure(t *Ticket) {
 }
 
 func (n *backlog) measure(t *Ticket) {
-	n.took[t.task.Class], n.ended[t.task.Class] = max(t.held-n.window.Wire(), 1), n.borrower.now()
+	n.took[t.task.Class], n.ended[t.task.Class] = max(t.held/(1+time.Duration(t.moreCalls))-n.window.Wire(), 1), n.borrower.now()
 }
 
 // refuse follows the node's answer of "busy" to a task. If it has a slot, that counts as a page's from now on.

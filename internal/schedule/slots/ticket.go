@@ -52,12 +52,17 @@ type Ticket struct {
 	// inWindow says that it started without a slot, and crowded is as in Crowded.
 	inWindow, crowded bool
 	wakes             bool
-	released          atomic.Bool
+	// moreCalls counts those of Next.
+	moreCalls uint8
+	released  atomic.Bool
 }
 
 // Crowded reports whether the task may wait at its node among many: it started beside a wide window, or is a standby's, which may have none.
 // If it proves long, its owner should cancel it, and submit it again for LongOwner.
 func (t *Ticket) Crowded() bool { return t.crowded }
+
+// Next notes that a read makes another call on its slot. Only one of them is at the node at a time, so they are measured one by one.
+func (t *Ticket) Next() { t.moreCalls++ }
 
 // Release cancels a waiting task or frees a started one's slot. The broker has no
 // timeout of its own, so every started task must be released. Release is

@@ -19,7 +19,7 @@ const (
 )
 
 // Pacer bounds the packets of many streams together. Each closes its server's window, and rests before
-// it opens the window again. What the server has queued meanwhile then comes in one piece. The zero value is ready.
+// it opens the window again. What the server has queued meanwhile then comes in one piece. The zero value is ready, and a nil one never rests.
 type Pacer struct {
 	// Each request excuses one read, for its answer.
 	packets, requests, rest atomic.Int64
@@ -29,11 +29,22 @@ type Pacer struct {
 }
 
 // Rest returns how long a message may now be held at its server. It is 0 while packets are few.
-func (p *Pacer) Rest() time.Duration { return time.Duration(p.rest.Load()) }
+func (p *Pacer) Rest() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return time.Duration(p.rest.Load())
+}
+
+func (p *Pacer) excuse(requests int) {
+	if p != nil {
+		p.requests.Add(int64(requests))
+	}
+}
 
 func (p *Pacer) count() {
 	const packetsPerLook = 64
-	if p.packets.Add(1)%packetsPerLook == 0 {
+	if p != nil && p.packets.Add(1)%packetsPerLook == 0 {
 		p.adjust(time.Now())
 	}
 }
@@ -111,7 +122,7 @@ func (s *Stream) restAndOpen() error {
 	}
 	s.in.cycle.drainedAt = time.Now()
 	s.call.Socket.hurry(forPacer, true)
-	return s.setWindow(windowBytes)
+	return s.setWindow(s.call.WindowBytes)
 }
 
 // awaitsAnswer is not true for long: an answer that is late is so for want of capacity, and can wait for a rest.

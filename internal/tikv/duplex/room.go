@@ -47,8 +47,9 @@ func (r *Room) Sweep(ctx context.Context, size int) {
 	}
 }
 
-// awaitRoom takes room for a message until the next Recv, or the stream's end.
-func (s *Stream) awaitRoom(size int) (err error) {
+// AwaitRoom takes room for so many bytes until the next call or message, or the stream's end. Recv calls it, and RecvReader does not.
+func (s *Stream) AwaitRoom(size int) (err error) {
+	s.giveRoomBack()
 	if size > smallMessageBytes && s.call.Room != nil {
 		s.in.giveRoomBack, err = s.call.Room.take(s.life, min(size, s.call.MaxMessageBytes))
 	}

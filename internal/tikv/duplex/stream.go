@@ -8,6 +8,7 @@ package duplex
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -33,7 +34,7 @@ const (
 	streamID                                         = 1
 )
 
-// windowBytes bounds what a stream has on the wire and unread.
+// windowBytes is the default for Call.WindowBytes.
 const windowBytes = 1 << 20
 
 // Call describes a stream.
@@ -45,7 +46,9 @@ type Call struct {
 	// A message of over MaxMessageBytes is never held whole. Abridge reads it and returns what takes its place; without it the call fails.
 	MaxMessageBytes int
 	Abridge         func(message io.Reader, mostBytes int) ([]byte, error)
-	// Pacer is shared by the streams whose packets count together.
+	// WindowBytes, if set, bounds what the stream has on the wire and unread. It is at least 64 KiB.
+	WindowBytes uint32
+	// Pacer, if set, is shared by the streams whose packets count together.
 	Pacer *Pacer
 	// Socket, if set, is beneath the stream's connection, and lets it wait for ticks.
 	Socket *Socket
@@ -82,6 +85,7 @@ type Stream struct {
 // Open greets the server on conn, and waits until that has answered. The stream and conn end with ctx.
 // The call begins with the first Send, so a server that wakes from a pause finds none of the attempts that gave up on it.
 func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
+	call.WindowBytes = cmp.Or(call.WindowBytes, windowBytes)
 	s := &Stream{call: call, conn: conn, sent: wait.NewSignal(), widened: wait.NewSignal()}
 	s.life, s.end = context.WithCancelCause(ctx)
 	s.begin = sync.OnceValue(func() error { return s.write(s.beginLocked) })
@@ -108,8 +112,8 @@ func Open(ctx context.Context, conn net.Conn, call Call) (*Stream, error) {
 func (s *Stream) greetLocked() error {
 	_, err := s.out.buffer.WriteString(http2.ClientPreface)
 	return errors.Join(err,
-		s.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes}),
-		s.framer.WriteWindowUpdate(0, windowBytes-initialWindowBytes))
+		s.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: s.call.WindowBytes}),
+		s.framer.WriteWindowUpdate(0, s.call.WindowBytes-initialWindowBytes))
 }
 
 func (s *Stream) beginLocked() error {
@@ -139,7 +143,7 @@ func (s *Stream) Send(messages ...[]byte) error {
 	for _, message := range messages {
 		rest = append(binary.BigEndian.AppendUint32(append(rest, 0), uint32(len(message))), message...)
 	}
-	s.call.Pacer.requests.Add(int64(len(messages)))
+	s.call.Pacer.excuse(len(messages))
 	for len(rest) > 0 {
 		err := s.write(func() error {
 			o := &s.out

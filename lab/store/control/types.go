@@ -111,7 +111,7 @@ type Record struct {
 	Rejected int64
 	// WorstRetries is the most rejected requests in any 5 s.
 	WorstRetries Retries
-	// MostReads is the most streams that one puller opened in any 5 s to read one shard.
+	// MostReads is the most reads of one shard that one puller began in any 5 s.
 	MostReads    Retries
 	FeedOpenings []FeedOpening
 	Repeats      []Repeat

@@ -184,9 +184,10 @@ func (n *node) receive(st *stream, call grpc.ServerStream) error {
 		switch id := (identity{r.RequestId, r.RegionId}); {
 		case st.closed:
 		case r.GetDeregister() != nil:
+			st.use.read = nil
 			n.deregisterLocked(st, id)
 		default:
-			st.use.register(id.region)
+			n.noteRegistrationLocked(st, id)
 			if err := n.registerLocked(st, id, &r); err != nil {
 				n.rejectedLocked(id.region, st.endpoint)
 				st.addError(id, err)

@@ -16,26 +16,49 @@ const (
 	kindKnownAfter = workload.Second
 )
 
-// streamUse is what a client has done with a stream. The protocol has only one kind of stream,
-// so the node goes by use: one that registers several shards is a feed, and any other is a read of history.
+// A read may register its shard mostReadRegistrations times: with an anchor, and again if a write ends it. It does so within resumeWithin of that error.
+const mostReadRegistrations, resumeWithin = 6, 20 * workload.Millisecond
+
+// streamUse is what a client has done with a stream. The protocol has only one kind of stream, so the node goes by use.
+// One that registers several shards under one request id, or to catch up at once, is a feed. Any other carries reads of history.
 type streamUse struct {
 	endpoint int
 	opened   uint64
-	// firstShard is 0 until there is a registration.
-	firstShard uint64
-	isFeed     bool
+	isFeed   bool
+	// read is the latest, unless it is a feed. last is the latest registration, which failed at failedAt unless that is 0.
+	read     *historyRead
+	last     identity
+	failedAt uint64
 }
 
-func (u *streamUse) register(shard uint64) {
-	if u.firstShard == 0 {
-		u.firstShard = shard
+// historyRead is registrations of one shard that follow each other on a stream, until the client ends one.
+type historyRead struct {
+	stream        *streamUse
+	shard, began  uint64
+	registrations int
+}
+
+func (n *node) noteRegistrationLocked(st *stream, id identity) {
+	u := st.use
+	if u.isFeed {
+		return
 	}
-	u.isFeed = u.isFeed || shard != u.firstShard
+	last, now := st.registrations[u.last], n.clock.now()
+	u.isFeed = u.last.region != 0 && u.last.region != id.region && (u.last.request == id.request || last != nil && last.phase != live)
+	if r := u.read; r == nil || r.shard != id.region || r.registrations == mostReadRegistrations || u.failedAt != 0 && now > u.failedAt+resumeWithin {
+		u.read = &historyRead{stream: u, shard: id.region, began: now}
+		if n.workload != nil && u.endpoint > 0 {
+			n.retries.reads = append(n.retries.reads, u.read)
+		}
+	}
+	u.read.registrations++
+	u.last, u.failedAt = id, 0
 }
 
 // attempt is a registration made while a transaction blocked its shard.
 type attempt struct {
 	stream         *streamUse
+	read           *historyRead
 	start          []byte
 	checkpoint, at uint64
 }
@@ -49,6 +72,7 @@ type suspect struct {
 // retries holds, oldest first, what cannot be reported until the kind of its streams is known.
 type retries struct {
 	opened   []*streamUse
+	reads    []*historyRead
 	suspects []suspect
 }
 
@@ -61,7 +85,7 @@ func (n *node) noteOpenedLocked(st *stream) {
 
 // noteRetryLocked notices a client that registers the same keys again and again behind a lock.
 func (n *node) noteRetryLocked(reg *registration, all keyRange) {
-	s, this := reg.shard, attempt{stream: reg.stream.use, checkpoint: reg.checkpoint, at: n.clock.now()}
+	s, this := reg.shard, attempt{stream: reg.stream.use, read: reg.stream.use.read, checkpoint: reg.checkpoint, at: n.clock.now()}
 	holds := n.holdsLocked(all.start, all.end)
 	if holds.oldest(s, reg.keys) > this.at-blockingAge {
 		return
@@ -86,11 +110,14 @@ func (n *node) noteRetryLocked(reg *registration, all keyRange) {
 func (n *node) reportRetriesLocked() {
 	r, known := &n.retries, n.clock.now()-kindKnownAfter
 	for ; len(r.opened) > 0 && r.opened[0].opened <= known; r.opened = r.opened[1:] {
-		use, kind := r.opened[0], link.ReadOpened
-		if use.isFeed {
-			kind = link.FeedOpened
+		if use := r.opened[0]; use.isFeed {
+			n.recorder.Events = append(n.recorder.Events, link.Event{Kind: link.FeedOpened, Puller: use.endpoint - 1, At: use.opened})
 		}
-		n.recorder.Events = append(n.recorder.Events, link.Event{Kind: kind, Shard: use.firstShard, Puller: use.endpoint - 1, At: use.opened})
+	}
+	for ; len(r.reads) > 0 && r.reads[0].began <= known; r.reads = r.reads[1:] {
+		if read := r.reads[0]; !read.stream.isFeed {
+			n.recorder.Events = append(n.recorder.Events, link.Event{Kind: link.ReadOpened, Shard: read.shard, Puller: read.stream.endpoint - 1, At: read.began})
+		}
 	}
 	for ; len(r.suspects) > 0 && r.suspects[0].later.at <= known; r.suspects = r.suspects[1:] {
 		s := r.suspects[0]
@@ -107,7 +134,7 @@ func (n *node) reportRetriesLocked() {
 func (s suspect) kind() (_ control.RepeatKind, repeats bool) {
 	earlier, later := s.earlier.stream, s.later.stream
 	switch {
-	case earlier == later:
+	case earlier == later && (later.isFeed || s.earlier.read == s.later.read):
 		return control.OnSameStream, true
 	case earlier.isFeed || later.isFeed:
 		return control.OnNewFeed, earlier.isFeed && later.isFeed

@@ -115,6 +115,9 @@ func (st *stream) addError(id identity, err *cdcpb.Error) {
 	if st.closed {
 		return
 	}
+	if st.use != nil && id == st.use.last {
+		st.use.failedAt = st.node.clock.now()
+	}
 	body, _ := err.Marshal() // it cannot fail
 	st.add(id, tagError, body)
 }

@@ -158,9 +158,9 @@ const (
 	Unwatched
 	// Rejected is a request refused on arrival.
 	Rejected
-	// FeedOpened is the opening of a stream that went on to register several shards.
+	// FeedOpened is the opening of a stream that went on to follow several shards.
 	FeedOpened
-	// ReadOpened is the opening of any other stream. Its Shard is 0 if it registered none.
+	// ReadOpened is the start of a read of one shard's history, on any other stream.
 	ReadOpened
 )
 
