@@ -54,6 +54,7 @@ func (p *Puller) inheritLogs(ctx context.Context) {
 			continue
 		}
 		var planning sync.WaitGroup
+		silent := slices.ContainsFunc(p.otherMembers(), func(member string) bool { return p.health.Of(member).Gone }) // It may soon answer.
 		for _, needs := range p.needs(f) {
 			planning.Go(func() {
 				copies, all := p.legs.Inherit(ctx, needs)
@@ -68,7 +69,7 @@ func (p *Puller) inheritLogs(ctx context.Context) {
 			})
 		}
 		planning.Wait()
-		settled, tries, tried = true, tries+1, time.Now()
+		settled, tries, tried = !silent, tries+1, time.Now()
 	}
 }
 
