@@ -14,7 +14,7 @@ Independent model-run tests found 17 ways to lose, double or hide an archive's r
 | **A truncated partition is still scanned** | Leaving the scan out would also have told the two apart. A mistake would then lose rows in every mirror |
 | **The replica forgets what it has seen at a crash** | Storing it would add crash points. The stream repeats any DDL above the position, and forgetting errs towards keeping |
 | **A replayed `TRUNCATE` or `DROP` sets the table aside** | Destroying is exact if the replay runs to its end. A second seek, or rules that have narrowed since, would leave the later rows nowhere. Keeping them in place would bring truncated rows back |
-| **The drop that ends a swap is no removal** | By the letter it is a `DROP` that `--skip delete` does not skip, and it took every row that the archive had kept. A replica knows a swap by the names that its tables have had. The other sinks store no such history, so the source passes over the names that gh-ost and pt-online-schema-change give. A swap by hand, followed by a `DROP` that is not skipped, still empties an archive in files or behind a webhook |
+| **The drop that ends a swap is no removal** | By the letter it is a `DROP` that `--skip delete` does not skip, and it took every row that the archive had kept. A replica knows a swap by the names that its tables have had. The other sinks store no such history, so the source passes over the names that gh-ost and pt-online-schema-change give. A swap by hand took [notes in the catalog](archive-notes.md) |
 | **A withheld column sets the table aside** | Leaving the column in place would show stale values beside fresh ones, and the writer would need columns that it does not write |
 | **A table with additions is copied aside,** and others are renamed | A rename takes views and grants along |
 | **A husk has a negative id, and a kept table its own** | Both were only "abandoned", so each was treated as the other. The stored definitions already differed in this way |
@@ -26,7 +26,7 @@ A reader must know where a reload has changed the columns, since an archive gets
 
 Random histories of an archive in MySQL, PostgreSQL and Parquet, with kills, found two more cases. A seek back to before a conversion left the earlier definition as a dropped table's last, so a file now keeps its own columns then. And a table that a deleted subscription had kept stood in the way of a rename, so an archive that adopts sets it aside.
 
-They also showed a limit that stays. After a repartitioning, the files of the former partitions count as kept. The readers give those rows under the name of that time, even after a `TRUNCATE` that is not skipped.
+They also showed that [former partitions outlasted a `TRUNCATE`](bugs/former-partitions-outlast-truncate.md).
 
 ## Costs
 

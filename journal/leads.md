@@ -12,8 +12,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Sinks
 
 - A replica does not record its store. So `adopt=true` takes the table of another store's paused subscription, if this store has had one of the same name.
-- In an archive in Redis, narrower `--columns` overwrite the withheld values of live rows.
-- While a MySQL archive with `--skip delete` is paused, `--remove-table`, a `TRUNCATE` and `--add-table` empty it.
 
 ## Following the store
 

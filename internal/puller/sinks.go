@@ -224,6 +224,10 @@ func (c sinkCatalog) NoteLacks(ctx context.Context, s sink.Sink, part int, sessi
 	return c.SinkState.NoteSinkLacks(ctx, s.Name, lacks, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }
 
+func (c sinkCatalog) EditArchiveNotes(ctx context.Context, s sink.Sink, part int, session uint64, edit func(*fairfeedv1.ArchiveNotes)) (*fairfeedv1.ArchiveNotes, error) {
+	return c.SinkState.EditArchiveNotes(ctx, s.Name, edit, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
+}
+
 func (c sinkCatalog) NoteLeftOut(ctx context.Context, s sink.Sink, part int, session uint64, add, remove keys.Set) (keys.Set, error) {
 	return c.SinkState.NoteLeftOut(ctx, s.Name, add, remove, func(sub *catalog.Subscription) error { return stillOwns(sub, s, part, session) })
 }

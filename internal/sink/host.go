@@ -82,6 +82,8 @@ type Catalog interface {
 	NoteLacks(ctx context.Context, sink Sink, part int, session uint64, lacks string) error
 	// NoteLeftOut edits the keys of the refused rows that the copy lacks, and returns a set that covers them.
 	NoteLeftOut(ctx context.Context, sink Sink, part int, session uint64, add, remove keys.Set) (keys.Set, error)
+	// EditArchiveNotes asks etcd, and returns the notes as they are stored afterwards. edit may be called several times.
+	EditArchiveNotes(ctx context.Context, sink Sink, part int, session uint64, edit func(*fairfeedv1.ArchiveNotes)) (*fairfeedv1.ArchiveNotes, error)
 	// TakenUnscanned asks etcd for the keys that the part may be taking up with no scan.
 	TakenUnscanned(ctx context.Context, sink Sink, part int) (keys.Set, error)
 }

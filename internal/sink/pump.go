@@ -16,6 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 // pump moves a stream to a writer, and flushes it once an interval.
@@ -46,6 +47,7 @@ type pump struct {
 	rules     rules
 	scope     *scope
 	leftOut   *leftOut
+	archive   *archive
 
 	// epoch is that of the rows being written. The writer's goroutines may read it.
 	epoch atomic.Uint64
@@ -138,7 +140,7 @@ func (p *pump) enter(epoch uint64) error {
 	if err := p.flush(); err != nil {
 		return err
 	}
-	if err := p.scope.readEtcd(); err != nil {
+	if err := cmp.Or(p.scope.readEtcd(), p.archive.read()); err != nil {
 		return err
 	}
 	p.epoch.Store(epoch)
@@ -172,8 +174,13 @@ func (p *pump) preface(batch *client.Batch) error {
 	if batch.Tables == nil && len(batch.Clear)+len(batch.TableChanges) == 0 {
 		return nil
 	}
-	err := p.rules.rewrite(batch)
-	if err != nil { // Other routes, or other tables, mend that from the acknowledged position on.
+	changed := destination.Schema{TS: p.reachedTS + 1, Changes: batch.TableChanges} // A checkpoint comes just below each.
+	err := p.archive.judge(&changed)
+	if err != nil {
+		return err
+	}
+	batch.TableChanges = changed.Changes
+	if err = p.rules.rewrite(batch); err != nil { // Other routes, or other tables, mend that from the acknowledged position on.
 		return cmp.Or(p.flush(), destination.Permanentf("%w", err))
 	}
 	passes := batch.Tables == nil && len(batch.Clear) == 0 && p.tables.passes(batch.TableChanges)
@@ -189,18 +196,18 @@ func (p *pump) preface(batch *client.Batch) error {
 		}
 	}
 	if err == nil && len(batch.TableChanges) > 0 {
-		err = p.change(batch.TableChanges, passes)
+		changed.Changes = batch.TableChanges
+		err = p.change(changed, passes)
 	}
 	return err
 }
 
-func (p *pump) change(changes []*fairfeedv1.TableChange, passes bool) error {
-	ts := p.reachedTS + 1 // A checkpoint comes just below each.
-	changes, err := p.sweeper.postponeReloads(ts, changes)
-	if err != nil {
+func (p *pump) change(s destination.Schema, passes bool) (err error) {
+	if s.Changes, err = p.sweeper.postponeReloads(s.TS, s.Changes); err != nil {
 		return err
 	}
-	return p.tables.change(destination.Schema{TS: ts, Changes: changes, Before: p.checkpoint}, passes)
+	s.Before = p.checkpoint
+	return p.tables.change(s, passes)
 }
 
 func (p *pump) clear(cleared client.Keys, ids []int64, beforeTS uint64) error {
@@ -327,7 +334,7 @@ func (p *pump) write(changes iter.Seq[client.Change]) error {
 	p.dirty = true
 	return p.empty.complete(func(yield func(client.Change) bool) {
 		for c := range changes {
-			if p.rules.skips.Delete && c.Op == fairfeedv1.Change_DELETE {
+			if c.Op == fairfeedv1.Change_DELETE && p.skipsDelete(&c) {
 				continue
 			}
 			p.unflushed++
@@ -337,6 +344,16 @@ func (p *pump) write(changes iter.Seq[client.Change]) error {
 			}
 		}
 	}, p.writer.Write)
+}
+
+func (p *pump) skipsDelete(c *client.Change) bool {
+	if p.rules.skips.Delete || !p.archive.mayPredateRules(c.CommitTS) {
+		return p.rules.skips.Delete
+	}
+	id, _, _ := row.SplitKey(c.Key)
+	table := p.tables.decoder.Load().Table(id)
+	database, name := p.rules.routed.Source(table.GetDatabase(), table.GetName())
+	return !p.archive.followed(database, name, c.CommitTS)
 }
 
 // waitError tells the end of a wait from the end of the stream.

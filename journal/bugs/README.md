@@ -59,17 +59,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
-- [A row that went ahead of a rename stays under the former name if its writer then dies](dead-owners-rows-ahead-of-a-rename.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
-
-### Archives
-
-- [The DROP that ends a swap by hand empties an archive in files or behind a webhook](swap-by-hand-empties-archive.md)
-- [An archive takes a rename to a withheld name for a DROP COLUMN](withheld-rename-destroys-archived-values.md)
-- [In Redis and OpenSearch, the next table of a name overwrites an archive's kept rows](rotated-table-overwrites-kept-rows.md)
-- [After a repartitioning, an archive in files keeps rows through a TRUNCATE](former-partitions-outlast-truncate.md)
 
 ### Statuses and alerts
 
@@ -791,6 +783,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A route just after `--add-table` left the table under neither name](route-loses-an-added-table.md)
 - [A route in a replay left an added table under neither name](route-in-a-replay-loses-table.md)
 - [A route during a snapshot left deleted rows under the former name](route-in-a-snapshot-leaves-rows.md)
+- [A row that went ahead of a rename stayed under the former name if its writer then died](dead-owners-rows-ahead-of-a-rename.md)
 - [Rows that went ahead of a rename stayed under the former name](rows-ahead-keep-former-name.md)
 - [A swap to another key emptied a table in Redis for its reload](new-key-empties-redis-first.md)
 - [A route emptied an Iceberg table after an earlier `--changes-only`](route-drops-iceberg-rows.md)
@@ -1043,6 +1036,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A swap stopped at a row that a virtual column could not compute](swap-stops-at-virtual-column.md)
 - [A swap's copy never outlasted a balancer's idle limit](swap-never-outlasts-a-balancer.md)
 - [A swap of three statements dropped a reader's columns and indexes](three-renames-drop-additions.md)
+- [The DROP that ended a swap by hand emptied an archive in files or behind a webhook](swap-by-hand-empties-archive.md)
+- [An archive took a rename to a withheld name for a DROP COLUMN](withheld-rename-destroys-archived-values.md)
+- [In Redis and OpenSearch, the next table of a name overwrote an archive's kept rows](rotated-table-overwrites-kept-rows.md)
+- [After a repartitioning, an archive kept rows through a TRUNCATE](former-partitions-outlast-truncate.md)
+- [A TRUNCATE of a table that was left out emptied an archive](unfollowed-truncate-empties-archive.md)
+- [A narrower rule overwrote an archive's values in Redis and OpenSearch](narrower-rule-overwrites-archived-values.md)
 - [An older URI made a mirror of an archive](destination-forgets-it-is-an-archive.md)
 - [An archive kept a truncated partition that it did not skip](archive-ignores-truncated-partition.md)
 - [A restored archive stopped at a table that it had set aside before](restored-archive-stops.md)

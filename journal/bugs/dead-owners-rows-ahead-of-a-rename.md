@@ -1,13 +1,15 @@
-# A row that went ahead of a rename stays under the former name if its writer then dies
+# A row that went ahead of a rename stayed under the former name if its writer then died
 
 **Found by** reasoning, while [the same bug without the death](rows-ahead-keep-former-name.md) was fixed.
 
-**How it shows.** A rename leaves no schema diff, as a flashback's may not. A later row of that table goes ahead of it to Redis or OpenSearch, under the former name. The writer dies in the second before the rename reaches it. The row then stays there, under fresh watermarks.
+**How it showed.** A rename leaves no schema diff, as a flashback's may not. A later row of that table went ahead of it to Redis or OpenSearch, under the former name. The writer died in the second before the rename reached it. The row then stayed there, under fresh watermarks.
 
-**Cause.** Only the writer's memory has the latest row of each place. Its successor sweeps the former name below the rename.
+**Cause.** Only the writer's memory had the latest row of each place. Its successor swept the former name below the rename.
 
 **Tried.** A sweep with no upper version takes the repeated row if the table returns to the name. Storing each place's latest row at each flush leaves the time between flushes.
 
-**Left to try.** A new owner could begin an epoch at any rename from before its claim. That is always right, and costs each rename in a backlog its watermark until the sink has caught up.
+**Fix.** A writer stores a timestamp that is above its rows before it writes them, a second ahead. Its successor begins an epoch at a rename below that. Doing so at any rename from before its claim would have needed PD, and would have cost every rename in a backlog a rescan.
 
-**Test.** `tables.TestRedis/orphaned` is expected to fail.
+**Cost.** One more write of the state a second, while rows come.
+
+**Test.** `tables.TestRedis/orphaned`.

@@ -1,11 +1,11 @@
-# After a repartitioning, an archive in files keeps rows through a TRUNCATE
+# After a repartitioning, an archive kept rows through a TRUNCATE
 
 **Found by** the tests of [the archives' rule](../archives-keep-everything.md).
 
-**How it shows.** An archive does not skip `truncate`. A table is repartitioned and later truncated. The readers still give the rows of its former partitions.
+**How it showed.** An archive does not skip `truncate`. A table was repartitioned and later truncated. The readers of files still gave the rows of its former partitions, and so did Redis and OpenSearch.
 
-**Cause.** A repartitioning is no removal, so the former partitions' files count as kept. A later removal names only the partitions of its own time, and nothing joins the earlier ones to the table.
+**Cause.** A repartitioning is no removal, so the former partitions' rows count as kept. A later removal names only the partitions of its own time, and nothing joined the earlier ones to the table.
 
-**What would fix it.** Markers would have to say which table's earlier partitions a removal ends, and each reader would have to follow that. That has not been tried.
+**Fix.** The driver [notes each table's former partitions](../archive-notes.md), and a `TRUNCATE` or a `DROP` of the whole table clears them too. The format of the files and their readers stay as they were.
 
-**Test.** `test/tables.TestAnArchiveHasJustTheRowsThatItMustKeep`, which is expected to fail.
+**Test.** The chapter "swaps" of `tables.TestEverySinkConforms`, and `sink.TestOnlyARepartitioningLeavesFormerIDs`.

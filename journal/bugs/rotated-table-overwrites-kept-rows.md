@@ -1,11 +1,13 @@
-# In Redis and OpenSearch, the next table of a name overwrites an archive's kept rows
+# In Redis and OpenSearch, the next table of a name overwrote an archive's kept rows
 
 **Found by** an independent model-run test of the archives. `5f0f7990` has it too.
 
-**How it shows.** After `RENAME TABLE log TO log_2026; CREATE TABLE log LIKE log_2026`, a new row replaces the deleted one that had its key. Replicas keep both.
+**How it showed.** After `RENAME TABLE log TO log_2026; CREATE TABLE log LIKE log_2026`, a new row replaced the deleted one that had its key. The live rows stayed under both names, and a `DROP` of `log_2026` left those under `log`.
 
-**Cause.** A rename leaves an archive's rows at their old address, and its rescan brings only live rows to the new one.
+**Cause.** A rename left an archive's rows at their old address, and its rescan brought only live rows to the new one.
 
-**What would fix it.** A rename would have to move the kept rows, by copying within the server, and survive a crash in the middle. That has not been tried.
+**Fix.** [A place's rows move with their table](../archive-notes.md#redis-and-opensearch), as a replica's do. Those that are in the way are set aside.
 
-**Test.** `test/tables.TestAnArchiveHasJustTheRowsThatItMustKeep`, which is expected to fail.
+**Cost.** The sink's other tables wait while the rows move.
+
+**Test.** The chapter "rotations" of `tables.TestEverySinkConforms`, which fails each kind of call in the middle, and `redis.TestAMovedRowGetsTheKeyThatItsTableGivesIt`.

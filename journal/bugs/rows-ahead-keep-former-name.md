@@ -7,6 +7,6 @@
 **Cause.** The stream reads ahead of the definitions, and takes rows back if it was wrong. A keyed sink had written them, and its sweep spared all above the DDL.
 
 **Fix.** The sink knows the latest row of each place. If a DDL moves rows that are above it, the place is stored as spoiled, and is filled again and swept in a new epoch.
-It is [still open](dead-owners-rows-ahead-of-a-rename.md) if the owner dies between such a row and its DDL.
+An owner that [dies between such a row and its DDL](dead-owners-rows-ahead-of-a-rename.md) took another fix.
 
 **Test.** `tables.TestRedis/ahead`.

@@ -24,6 +24,36 @@ class AckResponse(_message.Message):
     __slots__ = []
     def __init__(self) -> None: ...
 
+class ArchiveNotes(_message.Message):
+    __slots__ = ["forgotten_id", "former_rules", "tables"]
+    class Rules(_message.Message):
+        __slots__ = ["tables", "until_ts"]
+        TABLES_FIELD_NUMBER: _ClassVar[int]
+        UNTIL_TS_FIELD_NUMBER: _ClassVar[int]
+        tables: _containers.RepeatedScalarFieldContainer[str]
+        until_ts: int
+        def __init__(self, until_ts: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
+    class Table(_message.Message):
+        __slots__ = ["former_ids", "gone", "id", "left_names", "lost_names"]
+        FORMER_IDS_FIELD_NUMBER: _ClassVar[int]
+        GONE_FIELD_NUMBER: _ClassVar[int]
+        ID_FIELD_NUMBER: _ClassVar[int]
+        LEFT_NAMES_FIELD_NUMBER: _ClassVar[int]
+        LOST_NAMES_FIELD_NUMBER: _ClassVar[int]
+        former_ids: _containers.RepeatedScalarFieldContainer[int]
+        gone: bool
+        id: int
+        left_names: _containers.RepeatedScalarFieldContainer[int]
+        lost_names: _containers.RepeatedScalarFieldContainer[int]
+        def __init__(self, id: _Optional[int] = ..., left_names: _Optional[_Iterable[int]] = ..., lost_names: _Optional[_Iterable[int]] = ..., former_ids: _Optional[_Iterable[int]] = ..., gone: bool = ...) -> None: ...
+    FORGOTTEN_ID_FIELD_NUMBER: _ClassVar[int]
+    FORMER_RULES_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    forgotten_id: int
+    former_rules: _containers.RepeatedCompositeFieldContainer[ArchiveNotes.Rules]
+    tables: _containers.RepeatedCompositeFieldContainer[ArchiveNotes.Table]
+    def __init__(self, former_rules: _Optional[_Iterable[_Union[ArchiveNotes.Rules, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[ArchiveNotes.Table, _Mapping]]] = ..., forgotten_id: _Optional[int] = ...) -> None: ...
+
 class Change(_message.Message):
     __slots__ = ["commit_ts", "key", "op", "previous_value", "start_ts", "value"]
     class Op(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -395,8 +425,9 @@ class ExportedPart(_message.Message):
     def __init__(self, ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., checkpoint_ts: _Optional[int] = ..., unscanned: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., session: _Optional[int] = ..., snapshot_rows: _Optional[int] = ..., snapshot_bytes: _Optional[int] = ..., edition: _Optional[int] = ...) -> None: ...
 
 class ExportedSubscription(_message.Message):
-    __slots__ = ["allow_list", "base_edition", "changes_only_keys", "create_time", "created_digest", "created_priority", "created_scan_rows_per_second", "departure", "edits", "epoch", "forgotten_division", "former_defaults", "former_keys", "generation", "had_snapshot", "harmless_shard_ids", "has_strays", "hashed", "id", "last_shard_id", "left_out", "left_topics", "lineage", "loss", "parts", "passed_keys", "paused", "position_key", "replayed_from_ts", "replayed_stamp", "restored_epoch", "rolling", "sink_identity", "sink_place", "sink_receipts", "skipped_rows", "snapshot", "snapshot_ts", "spec", "split_keys", "stamp", "start_ts", "takeovers", "terms_unix_ms", "unseen_rows", "update_unix_ms"]
+    __slots__ = ["allow_list", "archive_notes", "base_edition", "changes_only_keys", "create_time", "created_digest", "created_priority", "created_scan_rows_per_second", "departure", "edits", "epoch", "forgotten_division", "former_defaults", "former_keys", "generation", "had_snapshot", "harmless_shard_ids", "has_strays", "hashed", "id", "last_shard_id", "left_out", "left_topics", "lineage", "loss", "parts", "passed_keys", "paused", "position_key", "replayed_from_ts", "replayed_stamp", "restored_epoch", "rolling", "sink_identity", "sink_place", "sink_receipts", "skipped_rows", "snapshot", "snapshot_ts", "spec", "split_keys", "stamp", "start_ts", "takeovers", "terms_unix_ms", "unseen_rows", "update_unix_ms"]
     ALLOW_LIST_FIELD_NUMBER: _ClassVar[int]
+    ARCHIVE_NOTES_FIELD_NUMBER: _ClassVar[int]
     BASE_EDITION_FIELD_NUMBER: _ClassVar[int]
     CHANGES_ONLY_KEYS_FIELD_NUMBER: _ClassVar[int]
     CREATED_DIGEST_FIELD_NUMBER: _ClassVar[int]
@@ -443,6 +474,7 @@ class ExportedSubscription(_message.Message):
     UNSEEN_ROWS_FIELD_NUMBER: _ClassVar[int]
     UPDATE_UNIX_MS_FIELD_NUMBER: _ClassVar[int]
     allow_list: bytes
+    archive_notes: ArchiveNotes
     base_edition: int
     changes_only_keys: _containers.RepeatedCompositeFieldContainer[KeyRange]
     create_time: _timestamp_pb2.Timestamp
@@ -488,7 +520,7 @@ class ExportedSubscription(_message.Message):
     terms_unix_ms: int
     unseen_rows: UnseenRows
     update_unix_ms: int
-    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., id: _Optional[int] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., paused: bool = ..., parts: _Optional[_Iterable[_Union[ExportedPart, _Mapping]]] = ..., snapshot: bool = ..., rolling: bool = ..., loss: _Optional[str] = ..., hashed: bool = ..., base_edition: _Optional[int] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., created_digest: _Optional[bytes] = ..., forgotten_division: _Optional[int] = ..., sink_identity: _Optional[_Union[SinkIdentity, _Mapping]] = ..., has_strays: bool = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., left_out: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., left_topics: _Optional[_Iterable[_Union[SinkIdentity, _Mapping]]] = ..., epoch: _Optional[int] = ..., had_snapshot: bool = ..., snapshot_ts: _Optional[int] = ..., skipped_rows: bool = ..., former_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., changes_only_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., created_scan_rows_per_second: _Optional[int] = ..., created_priority: _Optional[_Union[SubscriptionSpec.Priority, str]] = ..., update_unix_ms: _Optional[int] = ..., terms_unix_ms: _Optional[int] = ..., former_defaults: bool = ..., restored_epoch: _Optional[int] = ..., stamp: _Optional[int] = ..., sink_place: _Optional[str] = ..., replayed_stamp: _Optional[int] = ..., replayed_from_ts: _Optional[int] = ..., takeovers: _Optional[bytes] = ..., last_shard_id: _Optional[int] = ..., harmless_shard_ids: _Optional[_Iterable[int]] = ..., split_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lineage: _Optional[bytes] = ..., allow_list: _Optional[bytes] = ..., position_key: _Optional[bytes] = ..., departure: _Optional[bytes] = ..., unseen_rows: _Optional[_Union[UnseenRows, str]] = ..., sink_receipts: _Optional[_Union[SinkReceipts, _Mapping]] = ...) -> None: ...
+    def __init__(self, spec: _Optional[_Union[SubscriptionSpec, _Mapping]] = ..., id: _Optional[int] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., start_ts: _Optional[int] = ..., generation: _Optional[int] = ..., paused: bool = ..., parts: _Optional[_Iterable[_Union[ExportedPart, _Mapping]]] = ..., snapshot: bool = ..., rolling: bool = ..., loss: _Optional[str] = ..., hashed: bool = ..., base_edition: _Optional[int] = ..., edits: _Optional[_Iterable[_Union[Edit, _Mapping]]] = ..., created_digest: _Optional[bytes] = ..., forgotten_division: _Optional[int] = ..., sink_identity: _Optional[_Union[SinkIdentity, _Mapping]] = ..., has_strays: bool = ..., passed_keys: _Optional[_Iterable[_Union[PassedKey, _Mapping]]] = ..., left_out: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., archive_notes: _Optional[_Union[ArchiveNotes, _Mapping]] = ..., left_topics: _Optional[_Iterable[_Union[SinkIdentity, _Mapping]]] = ..., epoch: _Optional[int] = ..., had_snapshot: bool = ..., snapshot_ts: _Optional[int] = ..., skipped_rows: bool = ..., former_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., changes_only_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., created_scan_rows_per_second: _Optional[int] = ..., created_priority: _Optional[_Union[SubscriptionSpec.Priority, str]] = ..., update_unix_ms: _Optional[int] = ..., terms_unix_ms: _Optional[int] = ..., former_defaults: bool = ..., restored_epoch: _Optional[int] = ..., stamp: _Optional[int] = ..., sink_place: _Optional[str] = ..., replayed_stamp: _Optional[int] = ..., replayed_from_ts: _Optional[int] = ..., takeovers: _Optional[bytes] = ..., last_shard_id: _Optional[int] = ..., harmless_shard_ids: _Optional[_Iterable[int]] = ..., split_keys: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lineage: _Optional[bytes] = ..., allow_list: _Optional[bytes] = ..., position_key: _Optional[bytes] = ..., departure: _Optional[bytes] = ..., unseen_rows: _Optional[_Union[UnseenRows, str]] = ..., sink_receipts: _Optional[_Union[SinkReceipts, _Mapping]] = ...) -> None: ...
 
 class FormerDivision(_message.Message):
     __slots__ = ["acknowledged", "division", "parts", "unscanned"]
@@ -1329,7 +1361,7 @@ class Table(_message.Message):
     def __init__(self, id: _Optional[int] = ..., database: _Optional[str] = ..., name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., virtual_columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., indexes: _Optional[_Iterable[_Union[Index, _Mapping]]] = ..., handle: _Optional[_Union[Table.Handle, str]] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., charset: _Optional[str] = ..., collation: _Optional[str] = ..., comment: _Optional[str] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ["after", "before", "converted", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot", "withheld_columns"]
+    __slots__ = ["after", "before", "converted", "dropped_columns", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot"]
     class Removal(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class ConvertedEntry(_message.Message):
@@ -1343,6 +1375,7 @@ class TableChange(_message.Message):
     BEFORE_FIELD_NUMBER: _ClassVar[int]
     CONVERTED_FIELD_NUMBER: _ClassVar[int]
     DROP: TableChange.Removal
+    DROPPED_COLUMNS_FIELD_NUMBER: _ClassVar[int]
     EMPTIED_FIELD_NUMBER: _ClassVar[int]
     EMPTIED_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     OLD_ROWS_FIELD_NUMBER: _ClassVar[int]
@@ -1352,10 +1385,10 @@ class TableChange(_message.Message):
     REPLACED_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     TRUNCATE: TableChange.Removal
-    WITHHELD_COLUMNS_FIELD_NUMBER: _ClassVar[int]
     after: Table
     before: Table
     converted: _containers.ScalarMap[int, int]
+    dropped_columns: _containers.RepeatedScalarFieldContainer[int]
     emptied: bool
     emptied_partitions: _containers.RepeatedScalarFieldContainer[int]
     old_rows: bool
@@ -1363,8 +1396,7 @@ class TableChange(_message.Message):
     removal: TableChange.Removal
     replaced: bool
     snapshot: bool
-    withheld_columns: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ..., converted: _Optional[_Mapping[int, int]] = ..., withheld_columns: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ..., converted: _Optional[_Mapping[int, int]] = ..., dropped_columns: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Tables(_message.Message):
     __slots__ = ["more", "tables"]

@@ -121,7 +121,9 @@ var archiveCases = map[string]func(*replica){
 		t := r.plain(1, "t").with(number("m"))
 		r.loadArchive(t)
 		plain := r.plain(1, "t")
-		r.deliver(ddl(20, t, plain))
+		drop := ddl(20, t, plain)
+		drop.changes[0].DroppedColumns = []int64{t.Columns[2].Id}
+		r.deliver(drop)
 		r.expectWhole("1:4711 2:20")
 		narrow := r.table(1, "t", 1, number("id"))
 		r.seek(21, narrow)

@@ -128,6 +128,70 @@ func (r *trial) playPurges() {
 	}
 }
 
+// playSwaps has statements that take more or less than they say.
+func (r *trial) playSwaps() {
+	p := r.beginPurges()
+	p.purge("a", "b", "p")
+	p.step("CREATE TABLE next LIKE a; INSERT next SELECT * FROM a; RENAME TABLE a TO former, next TO a; ALTER TABLE p PARTITION BY HASH (id) PARTITIONS 2")
+	p.pause() // The next owner knows of both.
+	p.ask("resume", "")
+	if !p.isKafka() {
+		delete(p.byTable, "p")
+	}
+	p.step("DROP TABLE former; TRUNCATE p; INSERT p VALUES (1, 1)")
+
+	p.pause()
+	p.ask("change", "--force --remove-table "+p.database+".b")
+	p.run("TRUNCATE b; INSERT b (id) VALUES (1)")
+	p.ask("change", "--force --add-table "+p.database+".b")
+	p.ask("resume", "")
+	p.judge("a TRUNCATE of a table that was left out meanwhile")
+}
+
+// playRotations gives each kept row's name and key to another table's row.
+func (r *trial) playRotations() {
+	p := r.beginPurges()
+	if p.isKafka() {
+		r.t.Skip("its records stay under the name that they were written with")
+	}
+	p.purge("a", "b", "p")
+	p.judge("a delete")
+	if !p.adopts() { // A replica's renames are the same as a mirror's.
+		p.failEachCall()
+	}
+	p.step("RENAME TABLE a TO rotated; CREATE TABLE a LIKE b; INSERT a (id, n) VALUES (501, 1); RENAME TABLE p TO p_2026")
+	delete(p.byTable, "p")
+	p.step("RENAME TABLE rotated TO aside, b TO rotated, aside TO b; INSERT b (id, n) VALUES (502, 1); INSERT rotated (id, n) VALUES (501, 1); DROP TABLE p_2026")
+}
+
+// playWithholding has the rules leave out the tracers' column.
+func (r *trial) playWithholding() {
+	p := r.beginPurges()
+	withhold := func(table, columns string) {
+		p.ask("change", fmt.Sprintf("--force --columns '%s.%s: *, %s'", p.database, table, columns))
+	}
+	p.run("CREATE TABLE c (id INT PRIMARY KEY, n INT, m INT); CREATE TABLE d LIKE c")
+	withhold("c", "!secret*")
+	p.purge("c", "d")
+	p.step("ALTER TABLE c DROP m")
+	p.run("ALTER TABLE c RENAME COLUMN n TO secret_n")
+	await(p.t, "the stream stops", func() bool { return strings.Contains(p.describe().String(), "secret_n") })
+	withhold("c", "!secret*, !secret_n")
+	p.judge("a rename to a withheld name")
+
+	if p.isKafka() || strings.HasPrefix(p.uri, "file:") { // Their readers take each key's last record, and the earlier ones stay.
+		return
+	}
+	p.run("INSERT d (id, n) VALUES (1, 9999)")
+	ts := p.now()
+	await(p.t, "the archive has a watermark", func() bool { return p.watermark() >= ts })
+	withhold("d", "!n")
+	p.byTable["d"] = append(p.byTable["d"], "the deleted row 9999")
+	p.step("UPDATE d SET m = 1; DELETE FROM d")
+}
+
+func (p *purges) isKafka() bool { return strings.HasPrefix(p.uri, "kafka:") }
+
 func (p *purges) adopts() bool {
 	return strings.HasPrefix(p.uri, "mysql:") || strings.HasPrefix(p.uri, "postgres:")
 }

@@ -13,13 +13,13 @@ import (
 
 // archiveFlags returns those of the chapters in which the copy is an archive. In the first it has other names, and keeps the last state of every row.
 func (r *trial) archiveFlags() string {
-	if r.chapter != "archives" && r.chapter != "purges" {
+	if !slices.Contains([]string{"archives", "purges", "swaps", "rotations", "withholding"}, r.chapter) {
 		return ""
 	}
 	if !must(sink.Parse(r.uri)).Traits().Archives {
 		r.t.Skip("it keeps no rows")
 	}
-	if r.chapter == "purges" {
+	if r.chapter != "archives" {
 		return "--skip delete"
 	}
 	last := map[string]string{}

@@ -172,7 +172,7 @@ func (c *jsonCopy) lines(only string) (lines []string) {
 			}
 		}
 	}
-	return lines
+	return append(lines, c.withheld...)
 }
 
 // followReadersRule has h drop the rows that the readers' rule voids, in whatever order they come.

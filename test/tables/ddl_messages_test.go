@@ -204,6 +204,7 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		r := k.newMessageReader(t, target, name, "readers=copies", "--skip delete,truncate,drop")
 		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT); INSERT t VALUES (1, 10, 11); CREATE TABLE u LIKE t; INSERT u VALUES (2, 20, 21);
 			CREATE TABLE v (id INT PRIMARY KEY, x INT, y INT); INSERT v VALUES (3, 30, 31); DELETE FROM u; DELETE FROM v;
+			CREATE TABLE w (id INT PRIMARY KEY, n INT); INSERT w VALUES (7, 70), (8, 80); DELETE FROM w WHERE id = 7;
 			DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT t VALUES (4, 40)`)
 		r.follow(k)
 		k.expect(t, "fairfeed subscription change kept_values --force --columns 'kept_values.u: !b'")
@@ -216,6 +217,14 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		k.expect(t, "fairfeed subscription resume kept_values")
 		r.source.run("INSERT v VALUES (6, 60, 61)")
 		r.follow(k)
+		k.expect(t, "fairfeed subscription change kept_values --force --columns 'kept_values.w: *, !secret*'")
+		r.follow(k)
+		r.source.run("ALTER TABLE w RENAME COLUMN n TO secret_n")
+		await(t, "the stream stops", func() bool {
+			return strings.Contains(must(k.api.DescribeSubscription(t.Context(), &fairfeedv1.DescribeSubscriptionRequest{Name: name})).String(), "secret_n")
+		})
+		k.expect(t, "fairfeed subscription change kept_values --force --columns 'kept_values.w: *, !secret*, !secret_n'")
+		r.follow(k)
 		var got []string
 		for _, table := range r.query("SHOW TABLES") {
 			for _, cells := range r.query("SELECT * FROM " + table[0]) {
@@ -223,7 +232,7 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 			}
 		}
 		slices.Sort(got)
-		compareLines(t, "the reader", got, []string{"1:10:11", "2:20:21", "3:30:" + null, "4:40", "5:50", "6:60:61"})
+		compareLines(t, "the reader", got, []string{"1:10:11", "2:20:21", "3:30:" + null, "4:40", "5:50", "6:60:61", "7:70", "8", "8:80"})
 	})
 	check(t, playing.Wait())
 }

@@ -200,7 +200,7 @@ func (f tableFolder) inDuckDB(t *testing.T, query string) (rows []map[string]str
 	if err != nil {
 		t.Fatalf("%s: %v: %.3000s", query, err, output)
 	}
-	for line := range bytes.Lines(output) {
+	for line := range bytes.Lines(bytes.TrimPrefix(output, []byte("{\n"))) { // That is all of an answer of no rows.
 		var row map[string]json.RawMessage
 		check(t, json.Unmarshal(line, &row))
 		rows = append(rows, map[string]string{})

@@ -17,6 +17,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 // jsonRow is a table's row in a webhook's request, or in NDJSON.
@@ -39,6 +40,8 @@ type jsonCopy struct {
 	rowEpoch  uint64
 	// isArchive has it keep a table that has gone, and give its rows to the next of that name.
 	isArchive bool
+	// withheld has a line for each value that an archive has kept of a column which has gone, and was not dropped.
+	withheld []string
 }
 
 type jsonTable struct {
@@ -67,7 +70,7 @@ func jsonCell(raw json.RawMessage) string {
 }
 
 // redefine gives a table the rows of former, unless that is nil.
-func (c *jsonCopy) redefine(table *fairfeedv1.Table, former *jsonTable) *jsonTable {
+func (c *jsonCopy) redefine(table *fairfeedv1.Table, former *jsonTable, dropped ...int64) *jsonTable {
 	for id, other := range c.tables {
 		if c.isArchive && other.Name == table.Name {
 			former = other
@@ -75,6 +78,13 @@ func (c *jsonCopy) redefine(table *fairfeedv1.Table, former *jsonTable) *jsonTab
 		}
 	}
 	kept := cmp.Or(former, &jsonTable{rows: map[string]storedRow{}, added: cells{}})
+	for id, column := range schema.Undropped(&fairfeedv1.TableChange{Before: kept.Table, After: table, DroppedColumns: dropped}) {
+		for _, row := range kept.rows {
+			if cell, found := row.cells[id]; found && c.isArchive {
+				c.withheld = append(c.withheld, lineOf(table.Name+"_withheld", map[string]string{column.Name: cell}))
+			}
+		}
+	}
 	kept.Table, c.tables[table.Id] = table, kept
 	for _, column := range table.Columns {
 		if column.AddedValue == nil {
@@ -106,7 +116,7 @@ func (c *jsonCopy) alter(schema encoding.Schema) {
 	}
 	for i := range changes {
 		if change := &changes[i]; change.After != nil {
-			maps.DeleteFunc(c.redefine(change.After, before[change.Before.GetId()]).rows, func(_ string, row storedRow) bool {
+			maps.DeleteFunc(c.redefine(change.After, before[change.Before.GetId()], change.DroppedColumns...).rows, func(_ string, row storedRow) bool {
 				return change.Emptied || slices.Contains(change.EmptiedPartitions, row.partition)
 			})
 		}

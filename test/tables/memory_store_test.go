@@ -272,4 +272,24 @@ func (s *memoryStore) Sweep(_ context.Context, sweeps []keyed.Sweep) (err error)
 	return err
 }
 
+func (*memoryStore) Aside(place, suffix string) string { return place + suffix }
+
+// Move may fail after any row.
+func (s *memoryStore) Move(_ context.Context, from, to string, version destination.Version) (err error) {
+	for found := true; found && err == nil; {
+		err = s.fenced("moving table_"+from, func() {
+			found = false
+			for key, op := range s.rows {
+				if found = op.Place == from; found {
+					delete(s.rows, key)
+					op.Place, op.Key, op.Version = to, append([]byte(to), op.Key[len(from):]...), version
+					s.rows[string(op.Key)] = op
+					return
+				}
+			}
+		})
+	}
+	return err
+}
+
 func (*memoryStore) Close() {}

@@ -10,7 +10,6 @@ import (
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/position"
@@ -89,9 +88,7 @@ func (c redisCase) keepDeletesBehindAnOpenTransaction() {
 
 func (c redisCase) sendARowAheadOfItsRename() { check(c.t, c.renameBehindARow(false)) }
 
-func (c redisCase) dieBetweenARowAndItsRename() {
-	testtool.KnownIssue(c.t, "dead-owners-rows-ahead-of-a-rename", c.renameBehindARow(true))
-}
+func (c redisCase) dieBetweenARowAndItsRename() { check(c.t, c.renameBehindARow(true)) }
 
 // renameBehindARow has a rename that has no diff come after a later row of its table.
 func (c redisCase) renameBehindARow(ownerDies bool) error {

@@ -653,7 +653,7 @@ func (x Edit_Brings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Brings.Descriptor instead.
 func (Edit_Brings) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type Change_Op int32
@@ -706,7 +706,7 @@ func (x Change_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Op.Descriptor instead.
 func (Change_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Row_Op int32
@@ -762,7 +762,7 @@ func (x Row_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Row_Op.Descriptor instead.
 func (Row_Op) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type TableChange_Removal int32
@@ -812,7 +812,7 @@ func (x TableChange_Removal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableChange_Removal.Descriptor instead.
 func (TableChange_Removal) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
 }
 
 // What follows the table's or partition's id in a row's key.
@@ -865,7 +865,7 @@ func (x Table_Handle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Table_Handle.Descriptor instead.
 func (Table_Handle) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type Column_Type int32
@@ -999,7 +999,7 @@ func (x Column_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Column_Type.Descriptor instead.
 func (Column_Type) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type Partitioning_Method int32
@@ -1054,7 +1054,7 @@ func (x Partitioning_Method) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partitioning_Method.Descriptor instead.
 func (Partitioning_Method) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type LossForecast_Verdict int32
@@ -1104,7 +1104,7 @@ func (x LossForecast_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LossForecast_Verdict.Descriptor instead.
 func (LossForecast_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67, 0}
 }
 
 // Keys from start up to, but not including, end. An empty end is unbounded.
@@ -4269,6 +4269,8 @@ type ExportedSubscription struct {
 	PassedKeys []*PassedKey `protobuf:"bytes,42,rep,name=passed_keys,json=passedKeys,proto3" json:"passed_keys,omitempty"`
 	// Covers the refused rows that its sink has left out, and that have not been written since. Format 7 adds it.
 	LeftOut []*KeyRange `protobuf:"bytes,145,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// Format 7 adds it.
+	ArchiveNotes *ArchiveNotes `protobuf:"bytes,210,opt,name=archive_notes,json=archiveNotes,proto3" json:"archive_notes,omitempty"`
 	// The topics that its sink has left.
 	LeftTopics []*SinkIdentity `protobuf:"bytes,43,rep,name=left_topics,json=leftTopics,proto3" json:"left_topics,omitempty"`
 	// As in Opened. Every export of format 3 has it.
@@ -4490,6 +4492,13 @@ func (x *ExportedSubscription) GetLeftOut() []*KeyRange {
 	return nil
 }
 
+func (x *ExportedSubscription) GetArchiveNotes() *ArchiveNotes {
+	if x != nil {
+		return x.ArchiveNotes
+	}
+	return nil
+}
+
 func (x *ExportedSubscription) GetLeftTopics() []*SinkIdentity {
 	if x != nil {
 		return x.LeftTopics
@@ -4679,6 +4688,69 @@ func (x *ExportedSubscription) GetSinkReceipts() *SinkReceipts {
 	return nil
 }
 
+// What an archive must know of the past to tell which rows a DDL takes from it.
+type ArchiveNotes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both begin with the oldest.
+	FormerRules []*ArchiveNotes_Rules `protobuf:"bytes,1,rep,name=former_rules,json=formerRules,proto3" json:"former_rules,omitempty"`
+	Tables      []*ArchiveNotes_Table `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The note of any table up to this id may have made room for others.
+	ForgottenId   int64 `protobuf:"varint,3,opt,name=forgotten_id,json=forgottenId,proto3" json:"forgotten_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveNotes) Reset() {
+	*x = ArchiveNotes{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveNotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveNotes) ProtoMessage() {}
+
+func (x *ArchiveNotes) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveNotes.ProtoReflect.Descriptor instead.
+func (*ArchiveNotes) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ArchiveNotes) GetFormerRules() []*ArchiveNotes_Rules {
+	if x != nil {
+		return x.FormerRules
+	}
+	return nil
+}
+
+func (x *ArchiveNotes) GetTables() []*ArchiveNotes_Table {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *ArchiveNotes) GetForgottenId() int64 {
+	if x != nil {
+		return x.ForgottenId
+	}
+	return 0
+}
+
 // What a sink's destination must hold.
 type SinkReceipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4694,7 +4766,7 @@ type SinkReceipts struct {
 
 func (x *SinkReceipts) Reset() {
 	*x = SinkReceipts{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4706,7 +4778,7 @@ func (x *SinkReceipts) String() string {
 func (*SinkReceipts) ProtoMessage() {}
 
 func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[34]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4719,7 +4791,7 @@ func (x *SinkReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipts.ProtoReflect.Descriptor instead.
 func (*SinkReceipts) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SinkReceipts) GetParts() []*SinkReceipt {
@@ -4764,7 +4836,7 @@ type SinkReceipt struct {
 
 func (x *SinkReceipt) Reset() {
 	*x = SinkReceipt{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4776,7 +4848,7 @@ func (x *SinkReceipt) String() string {
 func (*SinkReceipt) ProtoMessage() {}
 
 func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[35]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4789,7 +4861,7 @@ func (x *SinkReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkReceipt.ProtoReflect.Descriptor instead.
 func (*SinkReceipt) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{35}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SinkReceipt) GetEpoch() uint64 {
@@ -4860,7 +4932,7 @@ type SinkIdentity struct {
 
 func (x *SinkIdentity) Reset() {
 	*x = SinkIdentity{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +4944,7 @@ func (x *SinkIdentity) String() string {
 func (*SinkIdentity) ProtoMessage() {}
 
 func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[36]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +4957,7 @@ func (x *SinkIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkIdentity.ProtoReflect.Descriptor instead.
 func (*SinkIdentity) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{36}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SinkIdentity) GetPlace() string {
@@ -4965,7 +5037,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4977,7 +5049,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[37]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5062,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{37}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Edit) GetEdition() uint64 {
@@ -5128,7 +5200,7 @@ type FormerDivision struct {
 
 func (x *FormerDivision) Reset() {
 	*x = FormerDivision{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5140,7 +5212,7 @@ func (x *FormerDivision) String() string {
 func (*FormerDivision) ProtoMessage() {}
 
 func (x *FormerDivision) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[38]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5153,7 +5225,7 @@ func (x *FormerDivision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision.ProtoReflect.Descriptor instead.
 func (*FormerDivision) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FormerDivision) GetDivision() uint64 {
@@ -5204,7 +5276,7 @@ type ExportedPart struct {
 
 func (x *ExportedPart) Reset() {
 	*x = ExportedPart{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5288,7 @@ func (x *ExportedPart) String() string {
 func (*ExportedPart) ProtoMessage() {}
 
 func (x *ExportedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[39]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5301,7 @@ func (x *ExportedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportedPart.ProtoReflect.Descriptor instead.
 func (*ExportedPart) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExportedPart) GetRanges() []*KeyRange {
@@ -5319,7 +5391,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5331,7 +5403,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[40]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5344,7 +5416,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{40}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -5455,7 +5527,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5539,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[41]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5552,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{41}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SubscribeResponse) GetEvent() isSubscribeResponse_Event {
@@ -5725,7 +5797,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5737,7 +5809,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[42]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5750,7 +5822,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{42}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Opened) GetSession() uint64 {
@@ -5832,7 +5904,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5844,7 +5916,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[43]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5857,7 +5929,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{43}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -5884,7 +5956,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5896,7 +5968,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[44]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5909,7 +5981,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{44}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Change) GetKey() []byte {
@@ -5963,7 +6035,7 @@ type Transactions struct {
 
 func (x *Transactions) Reset() {
 	*x = Transactions{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5975,7 +6047,7 @@ func (x *Transactions) String() string {
 func (*Transactions) ProtoMessage() {}
 
 func (x *Transactions) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[45]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5988,7 +6060,7 @@ func (x *Transactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transactions.ProtoReflect.Descriptor instead.
 func (*Transactions) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{45}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Transactions) GetTransactions() []*Transaction {
@@ -6013,7 +6085,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +6097,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[46]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +6110,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{46}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Transaction) GetChanges() []*Change {
@@ -6092,7 +6164,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6104,7 +6176,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[47]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6189,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{47}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Checkpoint) GetPosition() []byte {
@@ -6150,7 +6222,7 @@ type SnapshotFinished struct {
 
 func (x *SnapshotFinished) Reset() {
 	*x = SnapshotFinished{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6162,7 +6234,7 @@ func (x *SnapshotFinished) String() string {
 func (*SnapshotFinished) ProtoMessage() {}
 
 func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[48]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6175,7 +6247,7 @@ func (x *SnapshotFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFinished.ProtoReflect.Descriptor instead.
 func (*SnapshotFinished) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{48}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SnapshotFinished) GetSnapshotTs() uint64 {
@@ -6196,7 +6268,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6208,7 +6280,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[49]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6221,7 +6293,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{49}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Rewind) GetRanges() []*KeyRange {
@@ -6248,7 +6320,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6260,7 +6332,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[50]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6273,7 +6345,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{50}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Heartbeat) GetWaitingFor() string {
@@ -6292,7 +6364,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6304,7 +6376,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[51]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6317,7 +6389,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{51}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Rows) GetRows() []*Row {
@@ -6349,7 +6421,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6361,7 +6433,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[52]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6374,7 +6446,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{52}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Row) GetTableId() int64 {
@@ -6451,7 +6523,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6463,7 +6535,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[53]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6476,7 +6548,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{53}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -6595,7 +6667,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6607,7 +6679,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[54]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6620,7 +6692,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{54}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Tables) GetTables() []*Table {
@@ -6652,7 +6724,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6664,7 +6736,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[55]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6677,7 +6749,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{55}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SchemaChange) GetTs() uint64 {
@@ -6722,15 +6794,15 @@ type TableChange struct {
 	Removal TableChange_Removal `protobuf:"varint,9,opt,name=removal,proto3,enum=fairfeed.v1.TableChange_Removal" json:"removal,omitempty"`
 	// Only for a Kafka sink with ddl=true: by the id of each column that was converted, the id that it had.
 	Converted map[int64]int64 `protobuf:"bytes,10,rep,name=converted,proto3" json:"converted,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The ids of before's columns that after lacks only because the rules now leave them out. The source has not dropped them.
-	WithheldColumns []int64 `protobuf:"varint,11,rep,packed,name=withheld_columns,json=withheldColumns,proto3" json:"withheld_columns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ids of the columns whose values a DROP COLUMN has destroyed. Any other that after lacks is converted or withheld.
+	DroppedColumns []int64 `protobuf:"varint,11,rep,packed,name=dropped_columns,json=droppedColumns,proto3" json:"dropped_columns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TableChange) Reset() {
 	*x = TableChange{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6742,7 +6814,7 @@ func (x *TableChange) String() string {
 func (*TableChange) ProtoMessage() {}
 
 func (x *TableChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[56]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6755,7 +6827,7 @@ func (x *TableChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableChange.ProtoReflect.Descriptor instead.
 func (*TableChange) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{56}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TableChange) GetBefore() *Table {
@@ -6828,9 +6900,9 @@ func (x *TableChange) GetConverted() map[int64]int64 {
 	return nil
 }
 
-func (x *TableChange) GetWithheldColumns() []int64 {
+func (x *TableChange) GetDroppedColumns() []int64 {
 	if x != nil {
-		return x.WithheldColumns
+		return x.DroppedColumns
 	}
 	return nil
 }
@@ -6859,7 +6931,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6871,7 +6943,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[57]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6884,7 +6956,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{57}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Table) GetId() int64 {
@@ -7002,7 +7074,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7014,7 +7086,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[58]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7027,7 +7099,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{58}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Column) GetId() int64 {
@@ -7191,7 +7263,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7203,7 +7275,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[59]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7216,7 +7288,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Index) GetName() string {
@@ -7267,7 +7339,7 @@ type Partitioning struct {
 
 func (x *Partitioning) Reset() {
 	*x = Partitioning{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7279,7 +7351,7 @@ func (x *Partitioning) String() string {
 func (*Partitioning) ProtoMessage() {}
 
 func (x *Partitioning) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[60]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7292,7 +7364,7 @@ func (x *Partitioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning.ProtoReflect.Descriptor instead.
 func (*Partitioning) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Partitioning) GetMethod() Partitioning_Method {
@@ -7333,7 +7405,7 @@ type AckRequest struct {
 
 func (x *AckRequest) Reset() {
 	*x = AckRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7345,7 +7417,7 @@ func (x *AckRequest) String() string {
 func (*AckRequest) ProtoMessage() {}
 
 func (x *AckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[61]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7358,7 +7430,7 @@ func (x *AckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckRequest.ProtoReflect.Descriptor instead.
 func (*AckRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AckRequest) GetName() string {
@@ -7383,7 +7455,7 @@ type AckResponse struct {
 
 func (x *AckResponse) Reset() {
 	*x = AckResponse{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7395,7 +7467,7 @@ func (x *AckResponse) String() string {
 func (*AckResponse) ProtoMessage() {}
 
 func (x *AckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[62]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7408,7 +7480,7 @@ func (x *AckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AckResponse.ProtoReflect.Descriptor instead.
 func (*AckResponse) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{62}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
 }
 
 type GetClusterStatusRequest struct {
@@ -7422,7 +7494,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7434,7 +7506,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[63]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7447,7 +7519,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{63}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetClusterStatusRequest) GetWithoutNodeLoad() bool {
@@ -7467,7 +7539,7 @@ type UpdateClusterRequest struct {
 
 func (x *UpdateClusterRequest) Reset() {
 	*x = UpdateClusterRequest{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7479,7 +7551,7 @@ func (x *UpdateClusterRequest) String() string {
 func (*UpdateClusterRequest) ProtoMessage() {}
 
 func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[64]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7492,7 +7564,7 @@ func (x *UpdateClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateClusterRequest.ProtoReflect.Descriptor instead.
 func (*UpdateClusterRequest) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{64}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *UpdateClusterRequest) GetScanCap() uint32 {
@@ -7529,7 +7601,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7541,7 +7613,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[65]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7554,7 +7626,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{65}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -7668,7 +7740,7 @@ type LossForecast struct {
 
 func (x *LossForecast) Reset() {
 	*x = LossForecast{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7680,7 +7752,7 @@ func (x *LossForecast) String() string {
 func (*LossForecast) ProtoMessage() {}
 
 func (x *LossForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[66]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7693,7 +7765,7 @@ func (x *LossForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossForecast.ProtoReflect.Descriptor instead.
 func (*LossForecast) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{66}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LossForecast) GetVerdict() LossForecast_Verdict {
@@ -7753,7 +7825,7 @@ type PullerStatus struct {
 
 func (x *PullerStatus) Reset() {
 	*x = PullerStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7765,7 +7837,7 @@ func (x *PullerStatus) String() string {
 func (*PullerStatus) ProtoMessage() {}
 
 func (x *PullerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[67]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7778,7 +7850,7 @@ func (x *PullerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullerStatus.ProtoReflect.Descriptor instead.
 func (*PullerStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{67}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PullerStatus) GetAddress() string {
@@ -7931,7 +8003,7 @@ type ZoneTraffic struct {
 
 func (x *ZoneTraffic) Reset() {
 	*x = ZoneTraffic{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7943,7 +8015,7 @@ func (x *ZoneTraffic) String() string {
 func (*ZoneTraffic) ProtoMessage() {}
 
 func (x *ZoneTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[68]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7956,7 +8028,7 @@ func (x *ZoneTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneTraffic.ProtoReflect.Descriptor instead.
 func (*ZoneTraffic) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{68}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ZoneTraffic) GetStore() float64 {
@@ -8008,7 +8080,7 @@ type Headroom struct {
 
 func (x *Headroom) Reset() {
 	*x = Headroom{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8020,7 +8092,7 @@ func (x *Headroom) String() string {
 func (*Headroom) ProtoMessage() {}
 
 func (x *Headroom) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[69]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8033,7 +8105,7 @@ func (x *Headroom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
 func (*Headroom) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Headroom) GetResources() []*Headroom_Resource {
@@ -8068,7 +8140,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8080,7 +8152,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[70]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8093,7 +8165,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Slice) GetRange() *KeyRange {
@@ -8125,7 +8197,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8137,7 +8209,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[71]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8150,7 +8222,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{71}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -8207,7 +8279,7 @@ type QueueStatus struct {
 
 func (x *QueueStatus) Reset() {
 	*x = QueueStatus{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8219,7 +8291,7 @@ func (x *QueueStatus) String() string {
 func (*QueueStatus) ProtoMessage() {}
 
 func (x *QueueStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[72]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8232,7 +8304,7 @@ func (x *QueueStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueStatus.ProtoReflect.Descriptor instead.
 func (*QueueStatus) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{72}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *QueueStatus) GetClass() string {
@@ -8275,7 +8347,7 @@ type Effects_Scope struct {
 
 func (x *Effects_Scope) Reset() {
 	*x = Effects_Scope{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8287,7 +8359,7 @@ func (x *Effects_Scope) String() string {
 func (*Effects_Scope) ProtoMessage() {}
 
 func (x *Effects_Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[73]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8324,6 +8396,139 @@ func (x *Effects_Scope) GetCount() uint64 {
 	return 0
 }
 
+// The rules for tables that a change replaced at until_ts. None stand for rules that are forgotten.
+type ArchiveNotes_Rules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UntilTs       uint64                 `protobuf:"varint,1,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
+	Tables        []string               `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveNotes_Rules) Reset() {
+	*x = ArchiveNotes_Rules{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveNotes_Rules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveNotes_Rules) ProtoMessage() {}
+
+func (x *ArchiveNotes_Rules) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveNotes_Rules.ProtoReflect.Descriptor instead.
+func (*ArchiveNotes_Rules) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 0}
+}
+
+func (x *ArchiveNotes_Rules) GetUntilTs() uint64 {
+	if x != nil {
+		return x.UntilTs
+	}
+	return 0
+}
+
+func (x *ArchiveNotes_Rules) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type ArchiveNotes_Table struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Hashes of the names that it has left, and that no table has had since.
+	LeftNames []uint64 `protobuf:"fixed64,2,rep,packed,name=left_names,json=leftNames,proto3" json:"left_names,omitempty"`
+	// Hashes of the names that it has left, and to which another table has been renamed.
+	LostNames []uint64 `protobuf:"fixed64,3,rep,packed,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
+	// The physical ids from which a repartitioning has moved its rows.
+	FormerIds []int64 `protobuf:"varint,4,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
+	// The source no longer has the id. Only a replay needs the note.
+	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveNotes_Table) Reset() {
+	*x = ArchiveNotes_Table{}
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveNotes_Table) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveNotes_Table) ProtoMessage() {}
+
+func (x *ArchiveNotes_Table) ProtoReflect() protoreflect.Message {
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveNotes_Table.ProtoReflect.Descriptor instead.
+func (*ArchiveNotes_Table) Descriptor() ([]byte, []int) {
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{34, 1}
+}
+
+func (x *ArchiveNotes_Table) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ArchiveNotes_Table) GetLeftNames() []uint64 {
+	if x != nil {
+		return x.LeftNames
+	}
+	return nil
+}
+
+func (x *ArchiveNotes_Table) GetLostNames() []uint64 {
+	if x != nil {
+		return x.LostNames
+	}
+	return nil
+}
+
+func (x *ArchiveNotes_Table) GetFormerIds() []int64 {
+	if x != nil {
+		return x.FormerIds
+	}
+	return nil
+}
+
+func (x *ArchiveNotes_Table) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
+}
+
 // Each part's last acknowledgement. It is empty if the part made none under this division.
 type FormerDivision_Acknowledged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -8336,7 +8541,7 @@ type FormerDivision_Acknowledged struct {
 
 func (x *FormerDivision_Acknowledged) Reset() {
 	*x = FormerDivision_Acknowledged{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8348,7 +8553,7 @@ func (x *FormerDivision_Acknowledged) String() string {
 func (*FormerDivision_Acknowledged) ProtoMessage() {}
 
 func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[74]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8361,7 +8566,7 @@ func (x *FormerDivision_Acknowledged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDivision_Acknowledged.ProtoReflect.Descriptor instead.
 func (*FormerDivision_Acknowledged) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{38, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *FormerDivision_Acknowledged) GetTs() uint64 {
@@ -8398,7 +8603,7 @@ type Index_Part struct {
 
 func (x *Index_Part) Reset() {
 	*x = Index_Part{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8410,7 +8615,7 @@ func (x *Index_Part) String() string {
 func (*Index_Part) ProtoMessage() {}
 
 func (x *Index_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[76]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8423,7 +8628,7 @@ func (x *Index_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index_Part.ProtoReflect.Descriptor instead.
 func (*Index_Part) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{59, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *Index_Part) GetColumn() string {
@@ -8459,7 +8664,7 @@ type Partitioning_Partition struct {
 
 func (x *Partitioning_Partition) Reset() {
 	*x = Partitioning_Partition{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8471,7 +8676,7 @@ func (x *Partitioning_Partition) String() string {
 func (*Partitioning_Partition) ProtoMessage() {}
 
 func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[77]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8484,7 +8689,7 @@ func (x *Partitioning_Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partitioning_Partition.ProtoReflect.Descriptor instead.
 func (*Partitioning_Partition) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{60, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *Partitioning_Partition) GetId() int64 {
@@ -8532,7 +8737,7 @@ type Headroom_Resource struct {
 
 func (x *Headroom_Resource) Reset() {
 	*x = Headroom_Resource{}
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[78]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8544,7 +8749,7 @@ func (x *Headroom_Resource) String() string {
 func (*Headroom_Resource) ProtoMessage() {}
 
 func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[78]
+	mi := &file_fairfeed_v1_fairfeed_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8557,7 +8762,7 @@ func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
 func (*Headroom_Resource) Descriptor() ([]byte, []int) {
-	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{69, 0}
+	return file_fairfeed_v1_fairfeed_proto_rawDescGZIP(), []int{70, 0}
 }
 
 func (x *Headroom_Resource) GetName() string {
@@ -8997,7 +9202,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	" \x01(\bR\x05claimB\r\n" +
 	"\v_next_afterB\v\n" +
 	"\t_scan_capB\x13\n" +
-	"\x11_old_cluster_gone\"\xaf\x0f\n" +
+	"\x11_old_cluster_gone\"\xf0\x0f\n" +
 	"\x14ExportedSubscription\x121\n" +
 	"\x04spec\x18\x01 \x01(\v2\x1d.fairfeed.v1.SubscriptionSpecR\x04spec\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12;\n" +
@@ -9022,7 +9227,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"has_strays\x18) \x01(\bR\thasStrays\x127\n" +
 	"\vpassed_keys\x18* \x03(\v2\x16.fairfeed.v1.PassedKeyR\n" +
 	"passedKeys\x121\n" +
-	"\bleft_out\x18\x91\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\aleftOut\x12:\n" +
+	"\bleft_out\x18\x91\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\aleftOut\x12?\n" +
+	"\rarchive_notes\x18\xd2\x01 \x01(\v2\x19.fairfeed.v1.ArchiveNotesR\farchiveNotes\x12:\n" +
 	"\vleft_topics\x18+ \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x14\n" +
 	"\x05epoch\x18\x12 \x01(\x04R\x05epoch\x12!\n" +
@@ -9058,7 +9264,23 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"unseenRows\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
-	"\x11_created_priority\"o\n" +
+	"\x11_created_priority\"\xf5\x02\n" +
+	"\fArchiveNotes\x12B\n" +
+	"\fformer_rules\x18\x01 \x03(\v2\x1f.fairfeed.v1.ArchiveNotes.RulesR\vformerRules\x127\n" +
+	"\x06tables\x18\x02 \x03(\v2\x1f.fairfeed.v1.ArchiveNotes.TableR\x06tables\x12!\n" +
+	"\fforgotten_id\x18\x03 \x01(\x03R\vforgottenId\x1a:\n" +
+	"\x05Rules\x12\x19\n" +
+	"\buntil_ts\x18\x01 \x01(\x04R\auntilTs\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x1a\x88\x01\n" +
+	"\x05Table\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1d\n" +
+	"\n" +
+	"left_names\x18\x02 \x03(\x06R\tleftNames\x12\x1d\n" +
+	"\n" +
+	"lost_names\x18\x03 \x03(\x06R\tlostNames\x12\x1d\n" +
+	"\n" +
+	"former_ids\x18\x04 \x03(\x03R\tformerIds\x12\x12\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"o\n" +
 	"\fSinkReceipts\x12.\n" +
 	"\x05parts\x18\x01 \x03(\v2\x18.fairfeed.v1.SinkReceiptR\x05parts\x12\x19\n" +
 	"\bmoved_at\x18\x02 \x01(\x04R\amovedAt\x12\x14\n" +
@@ -9247,7 +9469,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xc9\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xc7\x04\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
@@ -9259,8 +9481,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\bold_rows\x18\b \x01(\bR\aoldRows\x12:\n" +
 	"\aremoval\x18\t \x01(\x0e2 .fairfeed.v1.TableChange.RemovalR\aremoval\x12E\n" +
 	"\tconverted\x18\n" +
-	" \x03(\v2'.fairfeed.v1.TableChange.ConvertedEntryR\tconverted\x12)\n" +
-	"\x10withheld_columns\x18\v \x03(\x03R\x0fwithheldColumns\x1a<\n" +
+	" \x03(\v2'.fairfeed.v1.TableChange.ConvertedEntryR\tconverted\x12'\n" +
+	"\x0fdropped_columns\x18\v \x03(\x03R\x0edroppedColumns\x1a<\n" +
 	"\x0eConvertedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\":\n" +
@@ -9521,7 +9743,7 @@ func file_fairfeed_v1_fairfeed_proto_rawDescGZIP() []byte {
 }
 
 var file_fairfeed_v1_fairfeed_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_fairfeed_v1_fairfeed_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(UnseenRows)(0),                     // 0: fairfeed.v1.UnseenRows
 	(SubscriptionSpec_Start)(0),         // 1: fairfeed.v1.SubscriptionSpec.Start
@@ -9575,52 +9797,55 @@ var file_fairfeed_v1_fairfeed_proto_goTypes = []any{
 	(*ExportSubscriptionsRequest)(nil),  // 49: fairfeed.v1.ExportSubscriptionsRequest
 	(*Export)(nil),                      // 50: fairfeed.v1.Export
 	(*ExportedSubscription)(nil),        // 51: fairfeed.v1.ExportedSubscription
-	(*SinkReceipts)(nil),                // 52: fairfeed.v1.SinkReceipts
-	(*SinkReceipt)(nil),                 // 53: fairfeed.v1.SinkReceipt
-	(*SinkIdentity)(nil),                // 54: fairfeed.v1.SinkIdentity
-	(*Edit)(nil),                        // 55: fairfeed.v1.Edit
-	(*FormerDivision)(nil),              // 56: fairfeed.v1.FormerDivision
-	(*ExportedPart)(nil),                // 57: fairfeed.v1.ExportedPart
-	(*SubscribeRequest)(nil),            // 58: fairfeed.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),           // 59: fairfeed.v1.SubscribeResponse
-	(*Opened)(nil),                      // 60: fairfeed.v1.Opened
-	(*Changes)(nil),                     // 61: fairfeed.v1.Changes
-	(*Change)(nil),                      // 62: fairfeed.v1.Change
-	(*Transactions)(nil),                // 63: fairfeed.v1.Transactions
-	(*Transaction)(nil),                 // 64: fairfeed.v1.Transaction
-	(*Checkpoint)(nil),                  // 65: fairfeed.v1.Checkpoint
-	(*SnapshotFinished)(nil),            // 66: fairfeed.v1.SnapshotFinished
-	(*Rewind)(nil),                      // 67: fairfeed.v1.Rewind
-	(*Heartbeat)(nil),                   // 68: fairfeed.v1.Heartbeat
-	(*Rows)(nil),                        // 69: fairfeed.v1.Rows
-	(*Row)(nil),                         // 70: fairfeed.v1.Row
-	(*Value)(nil),                       // 71: fairfeed.v1.Value
-	(*Tables)(nil),                      // 72: fairfeed.v1.Tables
-	(*SchemaChange)(nil),                // 73: fairfeed.v1.SchemaChange
-	(*TableChange)(nil),                 // 74: fairfeed.v1.TableChange
-	(*Table)(nil),                       // 75: fairfeed.v1.Table
-	(*Column)(nil),                      // 76: fairfeed.v1.Column
-	(*Index)(nil),                       // 77: fairfeed.v1.Index
-	(*Partitioning)(nil),                // 78: fairfeed.v1.Partitioning
-	(*AckRequest)(nil),                  // 79: fairfeed.v1.AckRequest
-	(*AckResponse)(nil),                 // 80: fairfeed.v1.AckResponse
-	(*GetClusterStatusRequest)(nil),     // 81: fairfeed.v1.GetClusterStatusRequest
-	(*UpdateClusterRequest)(nil),        // 82: fairfeed.v1.UpdateClusterRequest
-	(*ClusterStatus)(nil),               // 83: fairfeed.v1.ClusterStatus
-	(*LossForecast)(nil),                // 84: fairfeed.v1.LossForecast
-	(*PullerStatus)(nil),                // 85: fairfeed.v1.PullerStatus
-	(*ZoneTraffic)(nil),                 // 86: fairfeed.v1.ZoneTraffic
-	(*Headroom)(nil),                    // 87: fairfeed.v1.Headroom
-	(*Slice)(nil),                       // 88: fairfeed.v1.Slice
-	(*NodeStatus)(nil),                  // 89: fairfeed.v1.NodeStatus
-	(*QueueStatus)(nil),                 // 90: fairfeed.v1.QueueStatus
-	(*Effects_Scope)(nil),               // 91: fairfeed.v1.Effects.Scope
-	(*FormerDivision_Acknowledged)(nil), // 92: fairfeed.v1.FormerDivision.Acknowledged
-	nil,                                 // 93: fairfeed.v1.TableChange.ConvertedEntry
-	(*Index_Part)(nil),                  // 94: fairfeed.v1.Index.Part
-	(*Partitioning_Partition)(nil),      // 95: fairfeed.v1.Partitioning.Partition
-	(*Headroom_Resource)(nil),           // 96: fairfeed.v1.Headroom.Resource
-	(*timestamppb.Timestamp)(nil),       // 97: google.protobuf.Timestamp
+	(*ArchiveNotes)(nil),                // 52: fairfeed.v1.ArchiveNotes
+	(*SinkReceipts)(nil),                // 53: fairfeed.v1.SinkReceipts
+	(*SinkReceipt)(nil),                 // 54: fairfeed.v1.SinkReceipt
+	(*SinkIdentity)(nil),                // 55: fairfeed.v1.SinkIdentity
+	(*Edit)(nil),                        // 56: fairfeed.v1.Edit
+	(*FormerDivision)(nil),              // 57: fairfeed.v1.FormerDivision
+	(*ExportedPart)(nil),                // 58: fairfeed.v1.ExportedPart
+	(*SubscribeRequest)(nil),            // 59: fairfeed.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),           // 60: fairfeed.v1.SubscribeResponse
+	(*Opened)(nil),                      // 61: fairfeed.v1.Opened
+	(*Changes)(nil),                     // 62: fairfeed.v1.Changes
+	(*Change)(nil),                      // 63: fairfeed.v1.Change
+	(*Transactions)(nil),                // 64: fairfeed.v1.Transactions
+	(*Transaction)(nil),                 // 65: fairfeed.v1.Transaction
+	(*Checkpoint)(nil),                  // 66: fairfeed.v1.Checkpoint
+	(*SnapshotFinished)(nil),            // 67: fairfeed.v1.SnapshotFinished
+	(*Rewind)(nil),                      // 68: fairfeed.v1.Rewind
+	(*Heartbeat)(nil),                   // 69: fairfeed.v1.Heartbeat
+	(*Rows)(nil),                        // 70: fairfeed.v1.Rows
+	(*Row)(nil),                         // 71: fairfeed.v1.Row
+	(*Value)(nil),                       // 72: fairfeed.v1.Value
+	(*Tables)(nil),                      // 73: fairfeed.v1.Tables
+	(*SchemaChange)(nil),                // 74: fairfeed.v1.SchemaChange
+	(*TableChange)(nil),                 // 75: fairfeed.v1.TableChange
+	(*Table)(nil),                       // 76: fairfeed.v1.Table
+	(*Column)(nil),                      // 77: fairfeed.v1.Column
+	(*Index)(nil),                       // 78: fairfeed.v1.Index
+	(*Partitioning)(nil),                // 79: fairfeed.v1.Partitioning
+	(*AckRequest)(nil),                  // 80: fairfeed.v1.AckRequest
+	(*AckResponse)(nil),                 // 81: fairfeed.v1.AckResponse
+	(*GetClusterStatusRequest)(nil),     // 82: fairfeed.v1.GetClusterStatusRequest
+	(*UpdateClusterRequest)(nil),        // 83: fairfeed.v1.UpdateClusterRequest
+	(*ClusterStatus)(nil),               // 84: fairfeed.v1.ClusterStatus
+	(*LossForecast)(nil),                // 85: fairfeed.v1.LossForecast
+	(*PullerStatus)(nil),                // 86: fairfeed.v1.PullerStatus
+	(*ZoneTraffic)(nil),                 // 87: fairfeed.v1.ZoneTraffic
+	(*Headroom)(nil),                    // 88: fairfeed.v1.Headroom
+	(*Slice)(nil),                       // 89: fairfeed.v1.Slice
+	(*NodeStatus)(nil),                  // 90: fairfeed.v1.NodeStatus
+	(*QueueStatus)(nil),                 // 91: fairfeed.v1.QueueStatus
+	(*Effects_Scope)(nil),               // 92: fairfeed.v1.Effects.Scope
+	(*ArchiveNotes_Rules)(nil),          // 93: fairfeed.v1.ArchiveNotes.Rules
+	(*ArchiveNotes_Table)(nil),          // 94: fairfeed.v1.ArchiveNotes.Table
+	(*FormerDivision_Acknowledged)(nil), // 95: fairfeed.v1.FormerDivision.Acknowledged
+	nil,                                 // 96: fairfeed.v1.TableChange.ConvertedEntry
+	(*Index_Part)(nil),                  // 97: fairfeed.v1.Index.Part
+	(*Partitioning_Partition)(nil),      // 98: fairfeed.v1.Partitioning.Partition
+	(*Headroom_Resource)(nil),           // 99: fairfeed.v1.Headroom.Resource
+	(*timestamppb.Timestamp)(nil),       // 100: google.protobuf.Timestamp
 }
 var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	18,  // 0: fairfeed.v1.Keys.ranges:type_name -> fairfeed.v1.KeyRange
@@ -9633,13 +9858,13 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	4,   // 7: fairfeed.v1.SubscriptionSpec.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 8: fairfeed.v1.SubscriptionSpec.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
 	21,  // 9: fairfeed.v1.Subscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	97,  // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
+	100, // 10: fairfeed.v1.Subscription.create_time:type_name -> google.protobuf.Timestamp
 	6,   // 11: fairfeed.v1.Subscription.state:type_name -> fairfeed.v1.Subscription.State
 	26,  // 12: fairfeed.v1.Subscription.parts:type_name -> fairfeed.v1.Part
 	29,  // 13: fairfeed.v1.Subscription.scan:type_name -> fairfeed.v1.ScanStatus
 	31,  // 14: fairfeed.v1.Subscription.shards:type_name -> fairfeed.v1.ShardCounts
 	33,  // 15: fairfeed.v1.Subscription.slowest_shards:type_name -> fairfeed.v1.ShardStatus
-	97,  // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
+	100, // 16: fairfeed.v1.Subscription.hold_expire_time:type_name -> google.protobuf.Timestamp
 	28,  // 17: fairfeed.v1.Subscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	25,  // 18: fairfeed.v1.Subscription.lacks:type_name -> fairfeed.v1.Lack
 	32,  // 19: fairfeed.v1.Subscription.protection:type_name -> fairfeed.v1.Protection
@@ -9650,7 +9875,7 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	18,  // 24: fairfeed.v1.Part.hashed_ranges:type_name -> fairfeed.v1.KeyRange
 	27,  // 25: fairfeed.v1.Part.sink:type_name -> fairfeed.v1.SinkStatus
 	7,   // 26: fairfeed.v1.SinkStatus.state:type_name -> fairfeed.v1.SinkStatus.State
-	97,  // 27: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
+	100, // 27: fairfeed.v1.SinkStatus.last_error_time:type_name -> google.protobuf.Timestamp
 	30,  // 28: fairfeed.v1.ScanStatus.pacing:type_name -> fairfeed.v1.Pacing
 	8,   // 29: fairfeed.v1.ScanStatus.limit:type_name -> fairfeed.v1.ScanStatus.Limit
 	18,  // 30: fairfeed.v1.Pacing.held_back:type_name -> fairfeed.v1.KeyRange
@@ -9673,125 +9898,128 @@ var file_fairfeed_v1_fairfeed_proto_depIdxs = []int32{
 	4,   // 47: fairfeed.v1.ChangeSubscriptionRequest.swaps:type_name -> fairfeed.v1.SubscriptionSpec.Swaps
 	5,   // 48: fairfeed.v1.ChangeSubscriptionRequest.renames:type_name -> fairfeed.v1.SubscriptionSpec.Renames
 	45,  // 49: fairfeed.v1.ChangeSubscriptionRequest.tables:type_name -> fairfeed.v1.Rules
-	91,  // 50: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
-	91,  // 51: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
-	91,  // 52: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
+	92,  // 50: fairfeed.v1.Effects.loaded:type_name -> fairfeed.v1.Effects.Scope
+	92,  // 51: fairfeed.v1.Effects.reloaded:type_name -> fairfeed.v1.Effects.Scope
+	92,  // 52: fairfeed.v1.Effects.deleted:type_name -> fairfeed.v1.Effects.Scope
 	51,  // 53: fairfeed.v1.Export.subscriptions:type_name -> fairfeed.v1.ExportedSubscription
 	21,  // 54: fairfeed.v1.ExportedSubscription.spec:type_name -> fairfeed.v1.SubscriptionSpec
-	97,  // 55: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
-	57,  // 56: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
-	55,  // 57: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
-	54,  // 58: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
+	100, // 55: fairfeed.v1.ExportedSubscription.create_time:type_name -> google.protobuf.Timestamp
+	58,  // 56: fairfeed.v1.ExportedSubscription.parts:type_name -> fairfeed.v1.ExportedPart
+	56,  // 57: fairfeed.v1.ExportedSubscription.edits:type_name -> fairfeed.v1.Edit
+	55,  // 58: fairfeed.v1.ExportedSubscription.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	28,  // 59: fairfeed.v1.ExportedSubscription.passed_keys:type_name -> fairfeed.v1.PassedKey
 	18,  // 60: fairfeed.v1.ExportedSubscription.left_out:type_name -> fairfeed.v1.KeyRange
-	54,  // 61: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	18,  // 62: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
-	18,  // 63: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	2,   // 64: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
-	18,  // 65: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
-	0,   // 66: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	52,  // 67: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	53,  // 68: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
-	10,  // 69: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
-	18,  // 70: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
-	18,  // 71: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
-	18,  // 72: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
-	18,  // 73: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
-	18,  // 74: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
-	56,  // 75: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
-	19,  // 76: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
-	92,  // 77: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
-	18,  // 78: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
-	18,  // 79: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
-	60,  // 80: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
-	61,  // 81: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
-	65,  // 82: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
-	66,  // 83: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
-	67,  // 84: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
-	68,  // 85: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
-	20,  // 86: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
-	20,  // 87: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
-	20,  // 88: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
-	69,  // 89: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
-	72,  // 90: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
-	73,  // 91: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
-	63,  // 92: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
-	20,  // 93: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
-	62,  // 94: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
-	11,  // 95: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
-	64,  // 96: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
-	62,  // 97: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
-	70,  // 98: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
-	18,  // 99: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
-	70,  // 100: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
-	12,  // 101: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
-	71,  // 102: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
-	71,  // 103: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
-	75,  // 104: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
-	74,  // 105: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
-	75,  // 106: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
-	75,  // 107: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
-	13,  // 108: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
-	93,  // 109: fairfeed.v1.TableChange.converted:type_name -> fairfeed.v1.TableChange.ConvertedEntry
-	76,  // 110: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
-	76,  // 111: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
-	77,  // 112: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
-	14,  // 113: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
-	78,  // 114: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
-	15,  // 115: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
-	71,  // 116: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
-	94,  // 117: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
-	16,  // 118: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
-	95,  // 119: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
-	85,  // 120: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
-	88,  // 121: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
-	89,  // 122: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
-	90,  // 123: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
-	84,  // 124: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
-	17,  // 125: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
-	31,  // 126: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
-	87,  // 127: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
-	32,  // 128: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
-	31,  // 129: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
-	86,  // 130: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
-	96,  // 131: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
-	18,  // 132: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
-	18,  // 133: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
-	38,  // 134: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
-	39,  // 135: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
-	41,  // 136: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
-	42,  // 137: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
-	43,  // 138: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
-	46,  // 139: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
-	34,  // 140: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
-	47,  // 141: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
-	49,  // 142: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
-	50,  // 143: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
-	37,  // 144: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
-	58,  // 145: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
-	79,  // 146: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
-	81,  // 147: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
-	82,  // 148: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
-	24,  // 149: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
-	40,  // 150: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	24,  // 151: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
-	24,  // 152: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
-	24,  // 153: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
-	24,  // 154: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
-	35,  // 155: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
-	48,  // 156: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
-	50,  // 157: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
-	40,  // 158: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	40,  // 159: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
-	59,  // 160: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
-	80,  // 161: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
-	83,  // 162: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
-	83,  // 163: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
-	149, // [149:164] is the sub-list for method output_type
-	134, // [134:149] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	52,  // 61: fairfeed.v1.ExportedSubscription.archive_notes:type_name -> fairfeed.v1.ArchiveNotes
+	55,  // 62: fairfeed.v1.ExportedSubscription.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	18,  // 63: fairfeed.v1.ExportedSubscription.former_keys:type_name -> fairfeed.v1.KeyRange
+	18,  // 64: fairfeed.v1.ExportedSubscription.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	2,   // 65: fairfeed.v1.ExportedSubscription.created_priority:type_name -> fairfeed.v1.SubscriptionSpec.Priority
+	18,  // 66: fairfeed.v1.ExportedSubscription.split_keys:type_name -> fairfeed.v1.KeyRange
+	0,   // 67: fairfeed.v1.ExportedSubscription.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	53,  // 68: fairfeed.v1.ExportedSubscription.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	93,  // 69: fairfeed.v1.ArchiveNotes.former_rules:type_name -> fairfeed.v1.ArchiveNotes.Rules
+	94,  // 70: fairfeed.v1.ArchiveNotes.tables:type_name -> fairfeed.v1.ArchiveNotes.Table
+	54,  // 71: fairfeed.v1.SinkReceipts.parts:type_name -> fairfeed.v1.SinkReceipt
+	10,  // 72: fairfeed.v1.Edit.brings:type_name -> fairfeed.v1.Edit.Brings
+	18,  // 73: fairfeed.v1.Edit.scan:type_name -> fairfeed.v1.KeyRange
+	18,  // 74: fairfeed.v1.Edit.clear:type_name -> fairfeed.v1.KeyRange
+	18,  // 75: fairfeed.v1.Edit.rescan:type_name -> fairfeed.v1.KeyRange
+	18,  // 76: fairfeed.v1.Edit.unscanned_adds:type_name -> fairfeed.v1.KeyRange
+	18,  // 77: fairfeed.v1.Edit.passed:type_name -> fairfeed.v1.KeyRange
+	57,  // 78: fairfeed.v1.Edit.former_division:type_name -> fairfeed.v1.FormerDivision
+	19,  // 79: fairfeed.v1.FormerDivision.parts:type_name -> fairfeed.v1.Keys
+	95,  // 80: fairfeed.v1.FormerDivision.acknowledged:type_name -> fairfeed.v1.FormerDivision.Acknowledged
+	18,  // 81: fairfeed.v1.ExportedPart.ranges:type_name -> fairfeed.v1.KeyRange
+	18,  // 82: fairfeed.v1.ExportedPart.unscanned:type_name -> fairfeed.v1.KeyRange
+	61,  // 83: fairfeed.v1.SubscribeResponse.opened:type_name -> fairfeed.v1.Opened
+	62,  // 84: fairfeed.v1.SubscribeResponse.changes:type_name -> fairfeed.v1.Changes
+	66,  // 85: fairfeed.v1.SubscribeResponse.checkpoint:type_name -> fairfeed.v1.Checkpoint
+	67,  // 86: fairfeed.v1.SubscribeResponse.snapshot_finished:type_name -> fairfeed.v1.SnapshotFinished
+	68,  // 87: fairfeed.v1.SubscribeResponse.rewind:type_name -> fairfeed.v1.Rewind
+	69,  // 88: fairfeed.v1.SubscribeResponse.heartbeat:type_name -> fairfeed.v1.Heartbeat
+	20,  // 89: fairfeed.v1.SubscribeResponse.clear:type_name -> fairfeed.v1.PartKeys
+	20,  // 90: fairfeed.v1.SubscribeResponse.reassigned:type_name -> fairfeed.v1.PartKeys
+	20,  // 91: fairfeed.v1.SubscribeResponse.clear_own:type_name -> fairfeed.v1.PartKeys
+	70,  // 92: fairfeed.v1.SubscribeResponse.rows:type_name -> fairfeed.v1.Rows
+	73,  // 93: fairfeed.v1.SubscribeResponse.tables:type_name -> fairfeed.v1.Tables
+	74,  // 94: fairfeed.v1.SubscribeResponse.schema_change:type_name -> fairfeed.v1.SchemaChange
+	64,  // 95: fairfeed.v1.SubscribeResponse.transactions:type_name -> fairfeed.v1.Transactions
+	20,  // 96: fairfeed.v1.Opened.keys:type_name -> fairfeed.v1.PartKeys
+	63,  // 97: fairfeed.v1.Changes.changes:type_name -> fairfeed.v1.Change
+	11,  // 98: fairfeed.v1.Change.op:type_name -> fairfeed.v1.Change.Op
+	65,  // 99: fairfeed.v1.Transactions.transactions:type_name -> fairfeed.v1.Transaction
+	63,  // 100: fairfeed.v1.Transaction.changes:type_name -> fairfeed.v1.Change
+	71,  // 101: fairfeed.v1.Transaction.rows:type_name -> fairfeed.v1.Row
+	18,  // 102: fairfeed.v1.Rewind.ranges:type_name -> fairfeed.v1.KeyRange
+	71,  // 103: fairfeed.v1.Rows.rows:type_name -> fairfeed.v1.Row
+	12,  // 104: fairfeed.v1.Row.op:type_name -> fairfeed.v1.Row.Op
+	72,  // 105: fairfeed.v1.Row.values:type_name -> fairfeed.v1.Value
+	72,  // 106: fairfeed.v1.Row.previous_values:type_name -> fairfeed.v1.Value
+	76,  // 107: fairfeed.v1.Tables.tables:type_name -> fairfeed.v1.Table
+	75,  // 108: fairfeed.v1.SchemaChange.tables:type_name -> fairfeed.v1.TableChange
+	76,  // 109: fairfeed.v1.TableChange.before:type_name -> fairfeed.v1.Table
+	76,  // 110: fairfeed.v1.TableChange.after:type_name -> fairfeed.v1.Table
+	13,  // 111: fairfeed.v1.TableChange.removal:type_name -> fairfeed.v1.TableChange.Removal
+	96,  // 112: fairfeed.v1.TableChange.converted:type_name -> fairfeed.v1.TableChange.ConvertedEntry
+	77,  // 113: fairfeed.v1.Table.columns:type_name -> fairfeed.v1.Column
+	77,  // 114: fairfeed.v1.Table.virtual_columns:type_name -> fairfeed.v1.Column
+	78,  // 115: fairfeed.v1.Table.indexes:type_name -> fairfeed.v1.Index
+	14,  // 116: fairfeed.v1.Table.handle:type_name -> fairfeed.v1.Table.Handle
+	79,  // 117: fairfeed.v1.Table.partitioning:type_name -> fairfeed.v1.Partitioning
+	15,  // 118: fairfeed.v1.Column.type:type_name -> fairfeed.v1.Column.Type
+	72,  // 119: fairfeed.v1.Column.added_value:type_name -> fairfeed.v1.Value
+	97,  // 120: fairfeed.v1.Index.parts:type_name -> fairfeed.v1.Index.Part
+	16,  // 121: fairfeed.v1.Partitioning.method:type_name -> fairfeed.v1.Partitioning.Method
+	98,  // 122: fairfeed.v1.Partitioning.partitions:type_name -> fairfeed.v1.Partitioning.Partition
+	86,  // 123: fairfeed.v1.ClusterStatus.pullers:type_name -> fairfeed.v1.PullerStatus
+	89,  // 124: fairfeed.v1.ClusterStatus.slices:type_name -> fairfeed.v1.Slice
+	90,  // 125: fairfeed.v1.ClusterStatus.nodes:type_name -> fairfeed.v1.NodeStatus
+	91,  // 126: fairfeed.v1.ClusterStatus.queues:type_name -> fairfeed.v1.QueueStatus
+	85,  // 127: fairfeed.v1.ClusterStatus.loss_forecast:type_name -> fairfeed.v1.LossForecast
+	17,  // 128: fairfeed.v1.LossForecast.verdict:type_name -> fairfeed.v1.LossForecast.Verdict
+	31,  // 129: fairfeed.v1.PullerStatus.shards:type_name -> fairfeed.v1.ShardCounts
+	88,  // 130: fairfeed.v1.PullerStatus.headroom:type_name -> fairfeed.v1.Headroom
+	32,  // 131: fairfeed.v1.PullerStatus.protection:type_name -> fairfeed.v1.Protection
+	31,  // 132: fairfeed.v1.PullerStatus.standby_shards:type_name -> fairfeed.v1.ShardCounts
+	87,  // 133: fairfeed.v1.PullerStatus.zone_traffic:type_name -> fairfeed.v1.ZoneTraffic
+	99,  // 134: fairfeed.v1.Headroom.resources:type_name -> fairfeed.v1.Headroom.Resource
+	18,  // 135: fairfeed.v1.Slice.range:type_name -> fairfeed.v1.KeyRange
+	18,  // 136: fairfeed.v1.Effects.Scope.ranges:type_name -> fairfeed.v1.KeyRange
+	38,  // 137: fairfeed.v1.Fairfeed.CreateSubscription:input_type -> fairfeed.v1.CreateSubscriptionRequest
+	39,  // 138: fairfeed.v1.Fairfeed.ListSubscriptions:input_type -> fairfeed.v1.ListSubscriptionsRequest
+	41,  // 139: fairfeed.v1.Fairfeed.DescribeSubscription:input_type -> fairfeed.v1.DescribeSubscriptionRequest
+	42,  // 140: fairfeed.v1.Fairfeed.UpdateSubscription:input_type -> fairfeed.v1.UpdateSubscriptionRequest
+	43,  // 141: fairfeed.v1.Fairfeed.ChangeSubscription:input_type -> fairfeed.v1.ChangeSubscriptionRequest
+	46,  // 142: fairfeed.v1.Fairfeed.SeekSubscription:input_type -> fairfeed.v1.SeekSubscriptionRequest
+	34,  // 143: fairfeed.v1.Fairfeed.VerifySubscription:input_type -> fairfeed.v1.VerifySubscriptionRequest
+	47,  // 144: fairfeed.v1.Fairfeed.DeleteSubscription:input_type -> fairfeed.v1.DeleteSubscriptionRequest
+	49,  // 145: fairfeed.v1.Fairfeed.ExportSubscriptions:input_type -> fairfeed.v1.ExportSubscriptionsRequest
+	50,  // 146: fairfeed.v1.Fairfeed.ImportSubscriptions:input_type -> fairfeed.v1.Export
+	37,  // 147: fairfeed.v1.Fairfeed.ClaimSubscriptions:input_type -> fairfeed.v1.ClaimSubscriptionsRequest
+	59,  // 148: fairfeed.v1.Fairfeed.Subscribe:input_type -> fairfeed.v1.SubscribeRequest
+	80,  // 149: fairfeed.v1.Fairfeed.Ack:input_type -> fairfeed.v1.AckRequest
+	82,  // 150: fairfeed.v1.Fairfeed.GetClusterStatus:input_type -> fairfeed.v1.GetClusterStatusRequest
+	83,  // 151: fairfeed.v1.Fairfeed.UpdateCluster:input_type -> fairfeed.v1.UpdateClusterRequest
+	24,  // 152: fairfeed.v1.Fairfeed.CreateSubscription:output_type -> fairfeed.v1.Subscription
+	40,  // 153: fairfeed.v1.Fairfeed.ListSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	24,  // 154: fairfeed.v1.Fairfeed.DescribeSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 155: fairfeed.v1.Fairfeed.UpdateSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 156: fairfeed.v1.Fairfeed.ChangeSubscription:output_type -> fairfeed.v1.Subscription
+	24,  // 157: fairfeed.v1.Fairfeed.SeekSubscription:output_type -> fairfeed.v1.Subscription
+	35,  // 158: fairfeed.v1.Fairfeed.VerifySubscription:output_type -> fairfeed.v1.Verification
+	48,  // 159: fairfeed.v1.Fairfeed.DeleteSubscription:output_type -> fairfeed.v1.DeleteSubscriptionResponse
+	50,  // 160: fairfeed.v1.Fairfeed.ExportSubscriptions:output_type -> fairfeed.v1.Export
+	40,  // 161: fairfeed.v1.Fairfeed.ImportSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	40,  // 162: fairfeed.v1.Fairfeed.ClaimSubscriptions:output_type -> fairfeed.v1.ListSubscriptionsResponse
+	60,  // 163: fairfeed.v1.Fairfeed.Subscribe:output_type -> fairfeed.v1.SubscribeResponse
+	81,  // 164: fairfeed.v1.Fairfeed.Ack:output_type -> fairfeed.v1.AckResponse
+	84,  // 165: fairfeed.v1.Fairfeed.GetClusterStatus:output_type -> fairfeed.v1.ClusterStatus
+	84,  // 166: fairfeed.v1.Fairfeed.UpdateCluster:output_type -> fairfeed.v1.ClusterStatus
+	152, // [152:167] is the sub-list for method output_type
+	137, // [137:152] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_v1_fairfeed_proto_init() }
@@ -9807,8 +10035,8 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 	file_fairfeed_v1_fairfeed_proto_msgTypes[31].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[32].OneofWrappers = []any{}
 	file_fairfeed_v1_fairfeed_proto_msgTypes[33].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[40].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[41].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[41].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[42].OneofWrappers = []any{
 		(*SubscribeResponse_Opened)(nil),
 		(*SubscribeResponse_Changes)(nil),
 		(*SubscribeResponse_Checkpoint)(nil),
@@ -9823,7 +10051,7 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*SubscribeResponse_SchemaChange)(nil),
 		(*SubscribeResponse_Transactions)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[53].OneofWrappers = []any{
+	file_fairfeed_v1_fairfeed_proto_msgTypes[54].OneofWrappers = []any{
 		(*Value_Int)(nil),
 		(*Value_Uint)(nil),
 		(*Value_Float)(nil),
@@ -9831,15 +10059,15 @@ func file_fairfeed_v1_fairfeed_proto_init() {
 		(*Value_Text)(nil),
 		(*Value_Binary)(nil),
 	}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[58].OneofWrappers = []any{}
-	file_fairfeed_v1_fairfeed_proto_msgTypes[64].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[59].OneofWrappers = []any{}
+	file_fairfeed_v1_fairfeed_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fairfeed_v1_fairfeed_proto_rawDesc), len(file_fairfeed_v1_fairfeed_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   79,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

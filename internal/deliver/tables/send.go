@@ -37,6 +37,8 @@ type audience struct {
 	byAddress bool
 	// byName says that its copy cannot tell whether it has applied a rename, so that only the rows can set it right.
 	byName bool
+	// isArchive says that its copy sets a table's rows aside if a column becomes withheld, and so needs the live ones again.
+	isArchive bool
 	// view is for the caller to set, since it may take long to parse.
 	view *view.Rules
 }
@@ -50,7 +52,7 @@ func audienceOf(sub *catalog.Subscription, wanted schema.Wanted, set keys.Set) a
 	if len(sub.Tables) == 0 {
 		return audience{wanted: schema.All, keys: set, raw: true}
 	}
-	return audience{wanted: wanted, keys: set, byAddress: sub.SinkKind().ByAddress, byName: sub.CopyGoesByName()}
+	return audience{wanted: wanted, keys: set, byAddress: sub.SinkKind().ByAddress, byName: sub.CopyGoesByName(), isArchive: sub.IsArchive()}
 }
 
 // effects is the one place that says what a commit does to a copy of tables: which rows go, and which come again.
@@ -69,6 +71,9 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 		if a.byAddress {
 			commit.SpareUnseen(effect, a.view.Narrowed(before), a.view.Narrowed(after))
 		}
+		if a.isArchive && a.withholdsColumn(commit.TS, effect) {
+			effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = true, nil, true
+		}
 		if a.view.Amend(effect); a.byAddress {
 			effect.Before, effect.After = a.view.Narrowed(before), a.view.Narrowed(after)
 			schema.SpellOut(effect)
@@ -82,6 +87,12 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 		}
 	}
 	return append(effects, turns...), err
+}
+
+// withholdsColumn reports whether the copy loses a column that is not dropped.
+func (a audience) withholdsColumn(ts uint64, effect *fairfeedv1.TableChange) bool {
+	seen := &fairfeedv1.TableChange{Before: a.view.At(ts - 1).Narrowed(effect.Before), After: a.view.Narrowed(effect.After), DroppedColumns: effect.DroppedColumns}
+	return len(schema.Undropped(seen)) > 0
 }
 
 // SendSchemas implements leg.Selector.

@@ -1,6 +1,8 @@
 package destination
 
 import (
+	"slices"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -32,6 +34,8 @@ type Schema struct {
 	// Listed has every table, at the start of a stream or an epoch. It is nil for a schema change, which has Changes.
 	Listed  []*fairfeedv1.Table
 	Changes []*fairfeedv1.TableChange
+	// FormerIDs has, by the id of a table that Changes empty, the partitions that it no longer had, and of which an archive has kept rows. Those go too.
+	FormerIDs map[int64][]int64
 	// Decoder reads the changes until the next Schema. Any goroutine may use it.
 	Decoder *row.Tables
 	// Before is the checkpoint just below a schema change, which covers all that has been written. It is zero before the stream's first.
@@ -45,7 +49,7 @@ func (p Part) Voided(s Schema) (all keys.Set, own keys.Share) {
 	var ids []int64
 	for _, c := range s.Changes {
 		if !p.Keeps(c) {
-			ids = append(append(ids, schema.Emptied(c)...), schema.Scanned(c)...)
+			ids = append(ids, slices.Concat(schema.Emptied(c), schema.Scanned(c), s.FormerIDs[c.Before.GetId()])...)
 		}
 	}
 	all = row.Ranges(ids)

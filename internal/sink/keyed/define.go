@@ -2,9 +2,11 @@ package keyed
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync/atomic"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -43,7 +45,7 @@ func (w *Writer) Define(s destination.Schema) error {
 	}
 	for _, c := range s.Changes {
 		if c.Before != nil {
-			if former := w.tables.ByID[schema.PhysicalIDs(c.Before)[0]]; former != nil {
+			if former := w.tableOf(c.Before); former != nil {
 				delete(w.places, former.place)
 				delete(w.names, former.FullName())
 			}
@@ -53,10 +55,14 @@ func (w *Writer) Define(s destination.Schema) error {
 	if err != nil {
 		return err
 	}
-	if vacated := w.tables.Vacated(step, w.entries); s.Listed != nil {
-		err = w.matchList(step.Defined, vacated)
+	vacated, arrivals := w.tables.Vacated(step, w.entries), w.arrivals(s)
+	if s.Listed != nil {
+		err = w.matchList(step.Defined, vacated, w.findDisplaced(arrivals))
 	} else {
 		err = w.followChange(s, step.Defined, vacated)
+	}
+	if err == nil {
+		err = w.rehouse(arrivals)
 	}
 	if err != nil {
 		return err
@@ -77,6 +83,10 @@ func (w *Writer) saveAndSweep() error {
 		w.startSweeps(func(s *sweep, _ string) bool { return !s.Late })
 	}
 	return err
+}
+
+func (w *Writer) tableOf(definition *fairfeedv1.Table) *table {
+	return w.tables.ByID[schema.PhysicalIDs(definition)[0]]
 }
 
 func (w *Writer) version(ts uint64) destination.Version {
@@ -114,7 +124,14 @@ func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) er
 	reloaded := map[*table]bool{}
 	for _, c := range s.Changes {
 		if c.Snapshot {
-			reloaded[w.tables.ByID[schema.PhysicalIDs(c.After)[0]]] = true
+			reloaded[w.tableOf(c.After)] = true
+		}
+		home := w.homes[c.Before.GetId()]
+		if former := s.FormerIDs[c.Before.GetId()]; home != "" && len(former) > 0 {
+			w.addSweep(home, row.Ranges(former), &sweep{TS: s.TS})
+		}
+		if home != "" && c.After == nil && !w.part.Keeps(c) {
+			w.setHolding(home, nil)
 		}
 	}
 	w.vacate(vacated, s.TS, func(e tableEntry) bool { return reloaded[w.places[e.Place]] || reloaded[w.names[e.Name]] })
@@ -125,20 +142,34 @@ func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) er
 }
 
 // checkNoneAhead ends the turn if rows have gone ahead of a schema change that moves them, as when that had no diff.
-// No version tells those from the rows that replace them, until there is another epoch.
+// No version tells those from the rows that replace them, until there is another epoch. Nothing says where former owners' rows
+// went, so those count for every id that stays under another address.
 func (w *Writer) checkNoneAhead(ts uint64, vacated []int64) error {
+	spoiled := map[string]bool{}
 	for _, id := range vacated {
-		place := w.entries[id].Place
-		if reached := w.reached[place]; reached != nil && reached.Load() >= ts && !w.IsCache() {
-			return cmp.Or(w.store.Save(w.ctx, []Entry{{SpoiledPrefix + place, []byte(SpoiledValue)}}), destination.ErrChanged)
+		entry, t := w.entries[id], w.tables.ByID[id]
+		reached, moves := w.reached[entry.Place], t != nil && t.Address != entry.Address
+		if (reached != nil && reached.Load() >= ts || moves && w.inheritedTS > ts) && !w.IsCache() {
+			spoiled[entry.Place] = true
 		}
 	}
-	return nil
+	if len(spoiled) == 0 {
+		return nil
+	}
+	var marks []Entry
+	for place := range spoiled {
+		marks = append(marks, spoiling(place))
+	}
+	if err := w.store.Save(w.ctx, marks); err != nil {
+		return err
+	}
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(w.entries)), func(id int64) bool { return !spoiled[w.entries[id].Place] })
+	return w.part.Renew(w.ctx, row.Ranges(ids))
 }
 
 // matchList makes the copy match the tables with which a stream begins, whatever has happened since the state was saved.
 // What it voids is of earlier epochs, so that no sweep can take a row that replaces another, nor miss one that went ahead.
-func (w *Writer) matchList(listed, vacated []int64) error {
+func (w *Writer) matchList(listed, vacated, displaced []int64) error {
 	if err := w.withdraw(); err != nil {
 		return err
 	}
@@ -147,7 +178,7 @@ func (w *Writer) matchList(listed, vacated []int64) error {
 	unknown := slices.DeleteFunc(slices.Clone(listed), func(id int64) bool { return !w.lacking && w.entries[id].SubscriptionID == w.part.ID })
 	if w.IsCache() {
 		w.sweepAllOf(w.findPassedBy(listed, slices.Concat(unknown, vacated)), everything)
-	} else if err := w.secure(listed, vacated); err != nil {
+	} else if err := w.secure(listed, vacated, displaced); err != nil {
 		return err
 	} else {
 		w.sweepAllOf(unknown, scope.Owed)
@@ -177,10 +208,11 @@ func (w *Writer) findPassedBy(listed, moved []int64) []int64 {
 }
 
 // secure fails unless this stream brings the rows that the destination lacks or is to lose, in an epoch of which it has none.
-func (w *Writer) secure(listed, vacated []int64) error {
+func (w *Writer) secure(listed, vacated, displaced []int64) error {
 	lacked := slices.DeleteFunc(slices.Clone(listed), func(id int64) bool { return !w.lacking && !w.spoiled[w.tables.ByID[id].place] })
-	refills := row.Ranges(slices.Concat(lacked, w.tables.Refills(vacated, w.entries)))
-	if voided := slices.Concat(vacated, lacked); w.progress.Epoch == w.epoch && len(voided) > 0 {
+	present := slices.DeleteFunc(slices.Clone(displaced), func(id int64) bool { return w.tables.ByID[id] == nil })
+	refills := row.Ranges(slices.Concat(lacked, w.tables.Refills(vacated, w.entries), present))
+	if voided := slices.Concat(vacated, lacked, displaced); w.progress.Epoch == w.epoch && len(voided) > 0 {
 		return w.part.Renew(w.ctx, refills.Union(row.Ranges(voided)))
 	}
 	return w.part.Secure(w.ctx, refills)

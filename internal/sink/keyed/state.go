@@ -16,9 +16,10 @@ import (
 const (
 	format = 1
 
-	// A physical id follows tablePrefix, and a place sweepsPrefix.
-	tablePrefix, sweepsPrefix = "table/", "sweeps/"
-	progressEntry             = "progress"
+	// A physical id follows tablePrefix, and a place the others.
+	tablePrefix, sweepsPrefix, holdingPrefix = "table/", "sweeps/", "holding/"
+
+	progressEntry = "progress"
 
 	entriesPerSave = 500
 )
@@ -33,6 +34,9 @@ type state struct {
 	sweeps map[string][]*sweep
 	// spoiled has the places whose rows must all be replaced. The next list sees to that.
 	spoiled map[string]bool
+	// holdings has an archive's by place, and homes those places by their tables' ids.
+	holdings map[string]*holding
+	homes    map[int64]string
 }
 
 type owner struct {
@@ -54,6 +58,8 @@ type progress struct {
 	Epoch uint64 `json:"epoch,string,omitempty"`
 	// AheadTS is how far the tables may have come. The copy is not whole until the stream is there too.
 	AheadTS uint64 `json:"ahead_ts,string"`
+	// WrittenTS is above every row of Epoch that the destination may have.
+	WrittenTS uint64 `json:"written_ts,string,omitempty"`
 	// DeletedTS, unless 0, says that a Forgetful store may have had the deletes of DeletedEpoch up to there.
 	DeletedEpoch uint64 `json:"deleted_epoch,string,omitempty"`
 	DeletedTS    uint64 `json:"deleted_ts,string,omitempty"`
@@ -71,7 +77,10 @@ type tableEntry struct {
 // load fails for the state of another store, whose tables may have the same names and ids.
 func load(ctx context.Context, store Store, storeID uint64) (state, error) {
 	stored, err := store.Load(ctx)
-	s := state{claim: stored[OwnerEntry], entries: map[int64]tableEntry{}, sweeps: map[string][]*sweep{}, spoiled: map[string]bool{}}
+	s := state{
+		claim: stored[OwnerEntry], entries: map[int64]tableEntry{}, sweeps: map[string][]*sweep{}, spoiled: map[string]bool{},
+		holdings: map[string]*holding{}, homes: map[int64]string{},
+	}
 	switch {
 	case err != nil || s.claim == nil:
 		return s, err
@@ -93,6 +102,14 @@ func (s *state) read(name string, value []byte) error {
 		var list []*sweep
 		err := json.Unmarshal(value, &list)
 		s.sweeps[place] = slices.DeleteFunc(list, func(s *sweep) bool { return s == nil })
+		return err
+	}
+	if place, found := strings.CutPrefix(name, holdingPrefix); found {
+		h := new(holding)
+		err := json.Unmarshal(value, h)
+		if s.holdings[place] = h; h.TableID != 0 {
+			s.homes[h.TableID] = place
+		}
 		return err
 	}
 	if place, found := strings.CutPrefix(name, SpoiledPrefix); found {
@@ -136,6 +153,8 @@ func entryOf(name string, value any, exists bool) Entry {
 	return entry
 }
 
+func spoiling(place string) Entry { return Entry{SpoiledPrefix + place, []byte(SpoiledValue)} }
+
 // save stores what has changed. A crash may cut it short, so a sweep goes before the removal of the entry that it stands in for.
 func (w *Writer) save() error {
 	var entries []Entry
@@ -146,12 +165,16 @@ func (w *Writer) save() error {
 		entry, exists := w.entries[id]
 		entries = append(entries, entryOf(tablePrefix+strconv.FormatInt(id, 10), entry, exists))
 	}
+	for place := range w.unsavedHoldings {
+		entries = append(entries, entryOf(holdingPrefix+place, w.holdings[place], w.holdings[place] != nil))
+	}
 	for _, place := range w.mended {
 		entries = append(entries, Entry{Name: SpoiledPrefix + place})
 	}
 	w.mended = nil
 	clear(w.unsavedPlaces)
 	clear(w.unsavedIDs)
+	clear(w.unsavedHoldings)
 	for some := range slices.Chunk(append(entries, entryOf(progressEntry, w.progress, true)), entriesPerSave) {
 		if err := w.store.Save(w.ctx, some); err != nil {
 			return err

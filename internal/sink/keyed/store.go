@@ -5,6 +5,7 @@
 //	Was it restored?                        Writer.Last and Reload, for package sink to judge as it does every Committer
 //	What do a list and a DDL require?       define.go, with package addressed
 //	What is swept, and when?                sweeps.go
+//	Where does an archive keep its rows?    archive.go
 //	When may a delete go?                   held.go
 //	Is the copy whole?                      Writer.Flush
 //	How are rows batched?                   worker.go, with package lanes
@@ -80,6 +81,15 @@ type Reader interface {
 type Mapper interface {
 	// FindLossy describes the columns that they see in another type than the sink would choose.
 	FindLossy(context.Context, Layout) ([]string, error)
+}
+
+// Mover is a Store that can be an archive, as every one but a cache must.
+type Mover interface {
+	// Aside returns a place that is named like another, and has a suffix.
+	Aside(place, suffix string) string
+	// Move gives all the rows of a place to another, which has none but those of an earlier try. Their keys have the same columns there.
+	// No op is under way. Both places have had only versions below this one, which the rows may get.
+	Move(ctx context.Context, from, to string, version destination.Version) error
 }
 
 // Beginner is a Store that must know where each epoch's stream begins. No op has a lower version.

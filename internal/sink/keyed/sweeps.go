@@ -120,14 +120,35 @@ func (w *Writer) sweep(checkpoint destination.Checkpoint, caughtUp bool) error {
 			return nil
 		case <-current.done:
 		}
-		if w.sweeping = nil; current.err != nil {
-			return current.err
-		}
-		for place, made := range current.byPlace {
-			w.unsavedPlaces[place] = true
-			if w.sweeps[place] = slices.DeleteFunc(w.sweeps[place], func(s *sweep) bool { return slices.Contains(made, s) }); len(w.sweeps[place]) == 0 {
-				delete(w.sweeps, place)
-			}
+		if err := w.endSweeping(); err != nil {
+			return err
 		}
 	}
+}
+
+// finishSweeps makes all that some places have, however long that takes.
+func (w *Writer) finishSweeps(places ...string) error {
+	for slices.ContainsFunc(places, func(place string) bool { return len(w.sweeps[place]) > 0 }) {
+		w.startSweeps(func(_ *sweep, place string) bool { return slices.Contains(places, place) })
+		if err := w.endSweeping(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endSweeping waits for the sweeps that are under way, and forgets them.
+func (w *Writer) endSweeping() error {
+	current := w.sweeping
+	<-current.done
+	if w.sweeping = nil; current.err != nil {
+		return current.err
+	}
+	for place, made := range current.byPlace {
+		w.unsavedPlaces[place] = true
+		if w.sweeps[place] = slices.DeleteFunc(w.sweeps[place], func(s *sweep) bool { return slices.Contains(made, s) }); len(w.sweeps[place]) == 0 {
+			delete(w.sweeps, place)
+		}
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -30,8 +31,8 @@ type Writer struct {
 	// The workers change only the entries' LeftOut, with unsavedIDs and leftOut, and hold mu for that.
 	mu sync.Mutex
 	state
-	unsavedIDs    map[int64]bool
-	unsavedPlaces map[string]bool
+	unsavedIDs                     map[int64]bool
+	unsavedPlaces, unsavedHoldings map[string]bool
 	// mended has the places that are stored as spoiled, and no longer are.
 	mended []string
 	// leftOut has the present ids whose entries lack some change. anyLeftOut says that there may be some.
@@ -46,6 +47,8 @@ type Writer struct {
 	names map[addressed.Name]*table
 	// reached has, by place, the highest commit timestamp of this stream's rows.
 	reached map[string]*atomic.Uint64
+	// inheritedTS is above every row that former owners have written in this epoch.
+	inheritedTS uint64
 	// lacking says that the destination has lost something, and that the reload is yet to be arranged.
 	lacking bool
 	// watermark is the last that this writer has published, and withdrawn says that the last owner's no longer holds.
@@ -67,7 +70,10 @@ func (k *keyed) Open(ctx context.Context, env destination.Environment, part dest
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{keyed: k, part: part, store: store, unsavedIDs: map[int64]bool{}, unsavedPlaces: map[string]bool{}, leftOut: map[int64]bool{}}
+	w := &Writer{
+		keyed: k, part: part, store: store,
+		unsavedIDs: map[int64]bool{}, unsavedPlaces: map[string]bool{}, unsavedHoldings: map[string]bool{}, leftOut: map[int64]bool{},
+	}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.tables.Part, w.tables.Extend = part, w.newTable
 	part.Pace.Start(firstBatchBytes, laneBytes)
@@ -108,14 +114,33 @@ func (w *Writer) Reload() { w.lacking, w.progress.Position, w.progress.DeletedTS
 func (w *Writer) Begin(epoch uint64) {
 	w.withdrawn = w.withdrawn || epoch != w.progress.holdings().Epoch()
 	w.epoch, w.reached = epoch, map[string]*atomic.Uint64{}
+	if w.progress.Epoch != epoch {
+		w.progress.WrittenTS = 0
+	}
+	w.inheritedTS = w.progress.WrittenTS
 	w.held.piles.Drop() // The stream repeats what its position lacks.
 }
 
 // Write implements destination.Writer.
 func (w *Writer) Write(changes iter.Seq[change.Change]) error {
-	var heldErr error
-	err := w.lanes.Write(w.holdRepeats(changes, &heldErr), maxRows)
-	return cmp.Or(err, heldErr)
+	var heldErr, savingErr error
+	err := w.lanes.Write(w.holdRepeats(w.coverWritten(changes, &savingErr), &heldErr), maxRows)
+	return cmp.Or(err, heldErr, savingErr)
+}
+
+// coverWritten passes on each change once the stored WrittenTS is above it. The clock only makes that about one save a second.
+func (w *Writer) coverWritten(changes iter.Seq[change.Change], err *error) iter.Seq[change.Change] {
+	return func(yield func(change.Change) bool) {
+		for c := range changes {
+			if c.CommitTS >= w.progress.WrittenTS && !w.IsCache() {
+				w.progress.WrittenTS = tso.Add(max(c.CommitTS, tso.FromTime(time.Now())), time.Second)
+				*err = w.store.Save(w.ctx, []Entry{entryOf(progressEntry, w.progress, true)})
+			}
+			if *err != nil || !yield(c) {
+				return
+			}
+		}
+	}
 }
 
 // Clear is for keys, which no keyed destination takes.

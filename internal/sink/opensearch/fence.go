@@ -72,6 +72,14 @@ func (f field) find(name string) (_ field, ok bool) {
 
 func (f field) exists() bool { return f.Type != "" || f.Properties != nil }
 
+// isSinks reports whether the sink has mapped the field.
+func (f field) isSinks() bool { return f.Meta["mapped_by"] == "fairfeed" }
+
+// hasOwnRules reports whether the index says how new fields are to be mapped.
+func (d description) hasOwnRules() bool {
+	return d.Mappings.Dynamic != nil || d.Mappings.DynamicTemplates != nil
+}
+
 func (d description) checkDurable(name string) error {
 	if strings.EqualFold(d.Settings.Index.Translog.Durability, "async") {
 		return destination.Permanentf("index %s may lose writes that it has confirmed; set its translog.durability to request", name)
@@ -211,12 +219,12 @@ func (s *store) checkNoOffset(ctx context.Context, name string) error {
 // addMappings leaves alone the fields that the index has, and all the table's if it has rules of its own for new ones.
 func (s *store) addMappings(ctx context.Context, name string, d description, l *layout) error {
 	wanted := object{keyField: object{"type": "keyword", "doc_values": false}, versionField: object{"type": "keyword", "doc_values": false}}
-	if l != nil && d.Mappings.Dynamic == nil && d.Mappings.DynamicTemplates == nil {
+	if l != nil && !d.hasOwnRules() {
 		for _, c := range l.document.Columns {
 			mapping := mappingOf(c)
 			present, canExist := d.Mappings.find(c.Name)
 			// The server would cut a fraction off to fit a long, and searches would be wrong.
-			if mapping["meta"] = (object{"mapped_by": "fairfeed"}); present.Meta["mapped_by"] == "fairfeed" && present.Type != mapping["type"] {
+			if mapping["meta"] = (object{"mapped_by": "fairfeed"}); present.isSinks() && present.Type != mapping["type"] {
 				return destination.Permanentf("index %s has %q as %s, and that column now needs %s, to which no mapping can be changed; "+
 					"`update` the sink with a pattern of new indexes, or delete this one and `resume`", name, c.Name, present.Type, mapping["type"])
 			}

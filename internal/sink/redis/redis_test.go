@@ -82,3 +82,35 @@ func TestAPatternMakesKeysThatOnlyItsPlaceHas(t *testing.T) {
 		}
 	}
 }
+
+func TestAMovedRowGetsTheKeyThatItsTableGivesIt(t *testing.T) {
+	stored := sinktest.Row(5, 7, "*:a", 1)
+	for text, wantAside := range map[string]string{
+		"{table}:{key}": "log_x:*%3Aa:7", "{schema}_{table}.v1:{note}:{id}": "shop_log.v1_x:*%3Aa:7", "k{id}:{table}:{note}:z": "k_x7:log:*%3Aa:z",
+	} {
+		p, err := parsePattern(text, false)
+		sinktest.Must(t, err)
+		under := func(name string) (place, key string) {
+			table := &addressed.Table{Table: sinktest.Table(5, name), KeyColumns: []int{1, 0}}
+			values, _, err := table.Decode(new(row.Buffer), &stored)
+			sinktest.Must(t, err)
+			l, err := p.Layout(table)
+			sinktest.Must(t, err)
+			spelled, _ := l.AppendKey(nil, stored.Key, values)
+			return l.Place(), string(spelled)
+		}
+		place, key := under("log")
+		aside := new(rowStore).Aside(place, "_x")
+		if key, err = rekey(key, place, aside); key != wantAside {
+			t.Errorf("%s sets a row aside as %q: %v", text, key, err)
+		}
+		place = aside
+		for _, name := range []string{"old_log", "a*:b", "*", "log"} {
+			next, want := under(name)
+			if key, err = rekey(key, place, next); key != want {
+				t.Errorf("%s moves a row to %q, want %q: %v", text, key, want, err)
+			}
+			place = next
+		}
+	}
+}

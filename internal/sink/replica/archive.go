@@ -44,7 +44,9 @@ func (w *writer) noteRemovals(ts uint64, c *fairfeedv1.TableChange) {
 		w.removals.tables[c.Before.Id] = removal{ts, c.After == nil}
 	}
 	for _, column := range c.Before.GetColumns() {
-		if stays && !c.Emptied && storedColumn(c.After, column.Id) == nil {
+		// To a mirror, a column that is withheld is as good as dropped.
+		leavesMirror := !w.turn.Skips.Any() && stays && !c.Emptied && storedColumn(c.After, column.Id) == nil
+		if leavesMirror || slices.Contains(c.DroppedColumns, column.Id) {
 			w.removals.columns[[2]int64{c.Before.Id, column.Id}] = true
 		}
 	}

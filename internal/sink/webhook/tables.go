@@ -35,7 +35,7 @@ func (w *writer) spareKept(changes []*fairfeedv1.TableChange) (told []*fairfeedv
 		if !w.part.Keeps(c) {
 			told = append(told, c)
 		} else if c.After != nil {
-			told = append(told, &fairfeedv1.TableChange{Before: c.Before, After: c.After, Snapshot: c.Snapshot})
+			told = append(told, &fairfeedv1.TableChange{Before: c.Before, After: c.After, Snapshot: c.Snapshot, DroppedColumns: c.DroppedColumns})
 		}
 	}
 	return told

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -36,7 +37,7 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 		if effect.Before != nil && effect.After != nil && change.GoesBack() {
 			Replace(effect)
 		}
-		effect.Removal = c.removal(change, effect)
+		effect.Removal, effect.DroppedColumns = c.removal(change, effect), c.droppedColumns(effect)
 		if effect.Snapshot || !proto.Equal(effect.Before, effect.After) {
 			changes = append(changes, effect)
 		}
@@ -102,6 +103,36 @@ func (c Commit) removal(change Change, effect *fairfeedv1.TableChange) fairfeedv
 		return fairfeedv1.TableChange_TRUNCATE
 	}
 	return fairfeedv1.TableChange_REMOVAL_UNSPECIFIED
+}
+
+// droppedColumns is as sure as removal. If a column has come too, it may be the conversion of one that went.
+func (c Commit) droppedColumns(effect *fairfeedv1.TableChange) []int64 {
+	before, after := effect.Before, effect.After
+	if before == nil || before.Id != after.GetId() || c.Whole || effect.Replaced || rewritten(before, after) {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(columnsOnlyIn(before, after)))
+}
+
+// Undropped returns the columns that a table loses with no DROP COLUMN, by their ids.
+func Undropped(effect *fairfeedv1.TableChange) map[int64]*fairfeedv1.Column {
+	if effect.Before == nil || effect.After == nil {
+		return nil
+	}
+	lost := columnsOnlyIn(effect.Before, effect.After)
+	for _, id := range effect.DroppedColumns {
+		delete(lost, id)
+	}
+	return lost
+}
+
+// Repartitioned returns the ids whose rows a change has divided anew among its table's other ids. No table has them afterwards.
+func Repartitioned(effect *fairfeedv1.TableChange) []int64 {
+	before, after := effect.Before, effect.After
+	if before == nil || after == nil || effect.Replaced || effect.Removal != fairfeedv1.TableChange_REMOVAL_UNSPECIFIED || dividedAlike(before, after) {
+		return nil
+	}
+	return without(before, after)
 }
 
 // Imports reports whether c ends an import into a table.

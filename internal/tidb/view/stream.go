@@ -73,6 +73,11 @@ func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeed
 		if after.sent || c.After == nil {
 			narrowed.Removal = c.Removal
 		}
+		for _, column := range narrowed.Before.GetColumns() {
+			if slices.Contains(c.DroppedColumns, column.Id) {
+				narrowed.DroppedColumns = append(narrowed.DroppedColumns, column.Id)
+			}
+		}
 	}
 	if !after.sent || err != nil {
 		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: before.sent, Removal: narrowed.Removal}, err
@@ -84,22 +89,8 @@ func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeed
 	if len(s.rules.list.awaited) > 0 {
 		after.match(s.matched)
 	}
-	if narrowed.After, err = after.narrowed(); before.sent && err == nil && narrowed.After != c.After {
-		narrowed.WithheldColumns = withheldColumns(c, narrowed)
-	}
+	narrowed.After, err = after.narrowed()
 	return narrowed, err
-}
-
-// withheldColumns returns the ids of those that a narrowed change takes away, and whose values may live on in the whole table.
-func withheldColumns(whole, narrowed *fairfeedv1.TableChange) (ids []int64) {
-	byID := pairing{sameID}
-	for origin, column := range origins(whole.Before, whole.After, asAltered) {
-		if hasColumn(narrowed.Before, origin, byID) && !hasColumn(narrowed.After, column, byID) {
-			ids = append(ids, origin.Id)
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
 }
 
 func (s *Stream) viewAt(ts uint64, table *fairfeedv1.Table) view {

@@ -198,18 +198,11 @@ func BenchmarkNarrow(b *testing.B) {
 	}
 }
 
-func TestAChangeTellsAWithheldColumnFromADroppedOne(t *testing.T) {
-	for after, want := range map[string][]int64{
-		"1 t a x c": {2}, "1 t a x=4 c": {2}, "1 t a c=3": nil, "1 t a b c x": nil, "1 t a y c": nil, "1 t a x=3": {3},
-	} {
-		before := tableOf("1 t a b c")
-		s, _ := open(t, "!x", before)
-		var got []int64
-		for _, c := range must(s.Alter(2, []*fairfeedv1.TableChange{{Before: before, After: tableOf(after)}})) {
-			got = c.WithheldColumns
-		}
-		if !slices.Equal(got, want) {
-			t.Errorf("%s withholds %v, want %v", after, got, want)
-		}
+func TestAChangeNamesOnlyTheDroppedColumnsThatWereSent(t *testing.T) {
+	before := tableOf("1 t a x c")
+	s, _ := open(t, "!x", before)
+	changes := must(s.Alter(2, []*fairfeedv1.TableChange{{Before: before, After: tableOf("1 t a"), DroppedColumns: []int64{2, 3}}}))
+	if got := changes[0].DroppedColumns; !slices.Equal(got, []int64{3}) {
+		t.Errorf("it names %v", got)
 	}
 }

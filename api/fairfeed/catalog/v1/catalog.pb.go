@@ -1121,7 +1121,8 @@ type Head struct {
 	// What its replica lacked when it last ran.
 	SinkLacks string `protobuf:"bytes,190,opt,name=sink_lacks,json=sinkLacks,proto3" json:"sink_lacks,omitempty"`
 	// Covers the refused rows that its sink has left out, and that have not been written since, unless sink_lacks tells of them.
-	LeftOut []*v1.KeyRange `protobuf:"bytes,145,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut      []*v1.KeyRange   `protobuf:"bytes,145,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	ArchiveNotes *v1.ArchiveNotes `protobuf:"bytes,210,opt,name=archive_notes,json=archiveNotes,proto3" json:"archive_notes,omitempty"`
 	// What the destination had been given before this acceptance. A part's own receipt replaces its entry.
 	SinkReceipts *v1.SinkReceipts `protobuf:"bytes,50,opt,name=sink_receipts,json=sinkReceipts,proto3" json:"sink_receipts,omitempty"`
 	// The latest topics that the sink has left. One that it returns to keeps its shape and its keys' partitions.
@@ -1575,6 +1576,13 @@ func (x *Head) GetSinkLacks() string {
 func (x *Head) GetLeftOut() []*v1.KeyRange {
 	if x != nil {
 		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *Head) GetArchiveNotes() *v1.ArchiveNotes {
+	if x != nil {
+		return x.ArchiveNotes
 	}
 	return nil
 }
@@ -2526,7 +2534,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"noticed_ts\x18\x02 \x01(\x04R\tnoticedTs\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xe3\x15\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa4\x16\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2598,7 +2606,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fno_empty_values\x18/ \x01(\bR\rnoEmptyValues\x12\x1e\n" +
 	"\n" +
 	"sink_lacks\x18\xbe\x01 \x01(\tR\tsinkLacks\x121\n" +
-	"\bleft_out\x18\x91\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\aleftOut\x12>\n" +
+	"\bleft_out\x18\x91\x01 \x03(\v2\x15.fairfeed.v1.KeyRangeR\aleftOut\x12?\n" +
+	"\rarchive_notes\x18\xd2\x01 \x01(\v2\x19.fairfeed.v1.ArchiveNotesR\farchiveNotes\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceipts\x12:\n" +
 	"\vleft_topics\x18< \x03(\v2\x19.fairfeed.v1.SinkIdentityR\n" +
 	"leftTopics\x12\x18\n" +
@@ -2728,10 +2737,11 @@ var file_fairfeed_catalog_v1_catalog_proto_goTypes = []any{
 	(v1.SubscriptionSpec_Priority)(0), // 30: fairfeed.v1.SubscriptionSpec.Priority
 	(*v1.SinkIdentity)(nil),           // 31: fairfeed.v1.SinkIdentity
 	(*v1.PassedKey)(nil),              // 32: fairfeed.v1.PassedKey
-	(*v1.SinkReceipts)(nil),           // 33: fairfeed.v1.SinkReceipts
-	(v1.UnseenRows)(0),                // 34: fairfeed.v1.UnseenRows
-	(*v1.Edit)(nil),                   // 35: fairfeed.v1.Edit
-	(*v1.SinkReceipt)(nil),            // 36: fairfeed.v1.SinkReceipt
+	(*v1.ArchiveNotes)(nil),           // 33: fairfeed.v1.ArchiveNotes
+	(*v1.SinkReceipts)(nil),           // 34: fairfeed.v1.SinkReceipts
+	(v1.UnseenRows)(0),                // 35: fairfeed.v1.UnseenRows
+	(*v1.Edit)(nil),                   // 36: fairfeed.v1.Edit
+	(*v1.SinkReceipt)(nil),            // 37: fairfeed.v1.SinkReceipt
 }
 var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	26, // 0: fairfeed.catalog.v1.Claim.keys:type_name -> fairfeed.v1.KeyRange
@@ -2758,32 +2768,33 @@ var file_fairfeed_catalog_v1_catalog_proto_depIdxs = []int32{
 	31, // 21: fairfeed.catalog.v1.Head.sink_identity:type_name -> fairfeed.v1.SinkIdentity
 	32, // 22: fairfeed.catalog.v1.Head.passed_keys:type_name -> fairfeed.v1.PassedKey
 	26, // 23: fairfeed.catalog.v1.Head.left_out:type_name -> fairfeed.v1.KeyRange
-	33, // 24: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
-	31, // 25: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
-	13, // 26: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
-	12, // 27: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
-	34, // 28: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
-	26, // 29: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
-	15, // 30: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
-	22, // 31: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
-	35, // 32: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
-	26, // 33: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
-	26, // 34: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
-	24, // 35: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
-	23, // 36: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
-	25, // 37: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
-	26, // 38: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
-	36, // 39: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
-	26, // 40: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
-	26, // 41: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
-	27, // 42: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
-	1,  // 43: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
-	26, // 44: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	33, // 24: fairfeed.catalog.v1.Head.archive_notes:type_name -> fairfeed.v1.ArchiveNotes
+	34, // 25: fairfeed.catalog.v1.Head.sink_receipts:type_name -> fairfeed.v1.SinkReceipts
+	31, // 26: fairfeed.catalog.v1.Head.left_topics:type_name -> fairfeed.v1.SinkIdentity
+	13, // 27: fairfeed.catalog.v1.Head.stop:type_name -> fairfeed.catalog.v1.Stop
+	12, // 28: fairfeed.catalog.v1.Head.departure:type_name -> fairfeed.catalog.v1.Departure
+	35, // 29: fairfeed.catalog.v1.Head.unseen_rows:type_name -> fairfeed.v1.UnseenRows
+	26, // 30: fairfeed.catalog.v1.Shape.ranges:type_name -> fairfeed.v1.KeyRange
+	15, // 31: fairfeed.catalog.v1.Shape.census:type_name -> fairfeed.catalog.v1.Census
+	22, // 32: fairfeed.catalog.v1.Shape.territories:type_name -> fairfeed.catalog.v1.Shape.Territory
+	36, // 33: fairfeed.catalog.v1.Shape.edits:type_name -> fairfeed.v1.Edit
+	26, // 34: fairfeed.catalog.v1.Shape.former_keys:type_name -> fairfeed.v1.KeyRange
+	26, // 35: fairfeed.catalog.v1.Shape.changes_only_keys:type_name -> fairfeed.v1.KeyRange
+	24, // 36: fairfeed.catalog.v1.Census.shards_by_node:type_name -> fairfeed.catalog.v1.Census.ShardsByNodeEntry
+	23, // 37: fairfeed.catalog.v1.Census.marks:type_name -> fairfeed.catalog.v1.Census.Mark
+	25, // 38: fairfeed.catalog.v1.Census.sections:type_name -> fairfeed.catalog.v1.Census.Section
+	26, // 39: fairfeed.catalog.v1.Progress.owed:type_name -> fairfeed.v1.KeyRange
+	37, // 40: fairfeed.catalog.v1.Progress.receipt:type_name -> fairfeed.v1.SinkReceipt
+	26, // 41: fairfeed.catalog.v1.Tombstone.delivered:type_name -> fairfeed.v1.KeyRange
+	26, // 42: fairfeed.catalog.v1.Tombstone.uncleared:type_name -> fairfeed.v1.KeyRange
+	27, // 43: fairfeed.catalog.v1.Tombstone.ended:type_name -> fairfeed.puller.v1.EndedSessions
+	1,  // 44: fairfeed.catalog.v1.Sighting.ClaimsEntry.value:type_name -> fairfeed.catalog.v1.Claim
+	26, // 45: fairfeed.catalog.v1.Shape.Territory.spans:type_name -> fairfeed.v1.KeyRange
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_catalog_proto_init() }

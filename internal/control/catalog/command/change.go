@@ -154,6 +154,7 @@ func (change Change) Plan(ctx context.Context, before subscription.Standing, env
 	}
 	d.Build = func(e subscription.Standing) (err error) {
 		d.Head, d.Positions = change.head(e, shape, edit), carryPositions(e, shape, edit.Divided)
+		e.NoteFormerRules(d.Head, env.Safepoint)
 		if change.Sink != "" {
 			if err := change.SinkOf.SetSink(d.Head, change.Sink); err != nil {
 				return err

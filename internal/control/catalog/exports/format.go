@@ -53,7 +53,7 @@ func Of(e subscription.Standing) *fairfeedv1.ExportedSubscription {
 	out.SinkReceipts, out.Lineage, out.PositionKey = e.ExportedReceipts(), sub.Head.Lineage, sub.Head.PositionKey
 	out.SnapshotTs, out.LastShardId = sub.SnapshotTS, sub.Head.LastShardId
 	out.ChangesOnlyKeys, out.AllowList = editions.ChangesOnly.Proto(), sub.Head.AllowList
-	out.LeftOut = sub.Head.LeftOut
+	out.LeftOut, out.ArchiveNotes = sub.Head.LeftOut, sub.Head.ArchiveNotes
 	out.Epoch, out.HadSnapshot, out.FormerKeys, out.PassedKeys = sub.Epoch, sub.Head.HadSnapshot, editions.Former.Proto(), sub.PassedKeys()
 	out.LeftTopics, out.SkippedRows = sub.Head.LeftTopics, sub.SkippedRows() && sub.WantsRows()
 	out.UpdateUnixMs, out.Stamp = sub.Head.UpdateUnixMs, sub.Stamp()
@@ -164,7 +164,8 @@ func parseExported(exported *fairfeedv1.ExportedSubscription) (*Import, error) {
 	if len(exported.LeftOut) > subscription.MaxLeftOut {
 		return nil, fail.OverLimit("ranges that are left out", len(exported.LeftOut), subscription.MaxLeftOut)
 	}
-	in.head.LeftOut = exported.LeftOut
+	in.head.LeftOut, in.head.ArchiveNotes = exported.LeftOut, exported.ArchiveNotes
+	subscription.TrimArchiveNotes(in.head.ArchiveNotes)
 	in.head.HadSnapshot, in.head.PassedKeys, in.head.LastShardId = exported.HadSnapshot, exported.PassedKeys, exported.LastShardId
 	var takeovers catalogv1.Tombstone
 	if proto.Unmarshal(exported.Takeovers, &takeovers) != nil || len(exported.Takeovers) > maxTakeoverBytes {

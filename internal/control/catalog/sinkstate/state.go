@@ -8,6 +8,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
@@ -101,6 +103,18 @@ func (s *State) NoteLeftOut(ctx context.Context, name string, add, remove keys.S
 		head.LeftOut = set.Proto()
 	})
 	return set, err
+}
+
+// EditArchiveNotes returns them as they are stored afterwards.
+func (s *State) EditArchiveNotes(ctx context.Context, name string, edit func(*fairfeedv1.ArchiveNotes), check Guard) (notes *fairfeedv1.ArchiveNotes, _ error) {
+	err := s.note(ctx, name, check, func(head *catalogv1.Head) {
+		notes = cmp.Or(head.ArchiveNotes, new(fairfeedv1.ArchiveNotes))
+		edit(notes)
+		if subscription.TrimArchiveNotes(notes); proto.Size(notes) > 0 {
+			head.ArchiveNotes = notes
+		}
+	})
+	return proto.CloneOf(notes), err
 }
 
 // NoteAllSeen takes a sink's word that its topics have had every row.

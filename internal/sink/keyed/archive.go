@@ -1,0 +1,220 @@
+package keyed
+
+import (
+	"cmp"
+	"crypto/rand"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// No scan brings an archive's kept rows again, and any later row of a key overwrites the earlier. So a place's rows
+// move with their table when that is renamed. They are set aside, in a place of their own, before a table would
+// overwrite them that is renamed to their place, that has another key, or that lacks a column which was not dropped.
+
+// holding says whose rows an archive has in a place. Its JSON is stored.
+type holding struct {
+	TableID        int64  `json:"table_id,string"`
+	SubscriptionID uint64 `json:"subscription_id,string"`
+	// Columns has the names under which the rows may have values, and Key those of the key's columns.
+	Columns []string `json:"columns"`
+	Key     []string `json:"key"`
+	// TS is the latest place in the stream at which those were set.
+	TS uint64 `json:"ts,string"`
+	// MovingTo is set until the last of the rows is there.
+	MovingTo string `json:"moving_to,omitempty"`
+}
+
+// arrival is a table that a list or a schema change defines. change is nil for a list.
+type arrival struct {
+	*table
+	change *fairfeedv1.TableChange
+}
+
+func (w *Writer) arrivals(s destination.Schema) (all []arrival) {
+	if !w.part.Skips.Any() {
+		return nil
+	}
+	for _, listed := range s.Listed {
+		all = append(all, arrival{w.tableOf(listed), nil})
+	}
+	for _, c := range s.Changes {
+		if c.After != nil {
+			all = append(all, arrival{w.tableOf(c.After), c})
+		}
+	}
+	return all
+}
+
+func columnNames(columns []*fairfeedv1.Column) (names []string) {
+	for _, c := range columns {
+		names = append(names, c.Name)
+	}
+	return names
+}
+
+func keyColumns(table *fairfeedv1.Table) (columns []*fairfeedv1.Column) {
+	for _, place := range schema.KeyColumns(table) {
+		columns = append(columns, table.Columns[place])
+	}
+	return columns
+}
+
+// homeOf returns the place that has a table's own rows, or "".
+func (w *Writer) homeOf(a arrival) string {
+	return cmp.Or(w.homes[a.Id], w.homes[a.change.GetBefore().GetId()])
+}
+
+// fits reports whether a table may overwrite the rows of a holding, which may be nil.
+func (w *Writer) fits(a arrival, h *holding) bool {
+	after, before := a.Table.Table, a.change.GetBefore()
+	switch {
+	case h == nil:
+		return true
+	case a.KeyColumns == nil && h.TableID != a.Id && a.change.GetSnapshot(): // Its rows come again under other keys.
+		return false
+	case before.GetId() == a.Id && h.TableID == a.Id:
+		return keepsValues(a.change)
+	case !slices.Equal(h.Key, columnNames(keyColumns(after))):
+		return false
+	case w.tables.TS < h.TS && h.SubscriptionID == w.part.ID && (a.change != nil || !a.meets(w.part.Scope().Changed)):
+		return true // The stream is about to bring the later columns again.
+	}
+	return len(without(h.Columns, columnNames(after.Columns))) == 0
+}
+
+// keepsValues reports whether a change leaves a table its key, and every column that it does not drop or convert.
+func keepsValues(c *fairfeedv1.TableChange) bool {
+	came := slices.DeleteFunc(slices.Clone(c.After.Columns), func(column *fairfeedv1.Column) bool {
+		return slices.ContainsFunc(c.Before.Columns, func(former *fairfeedv1.Column) bool { return former.Id == column.Id })
+	})
+	lost := columnNames(slices.Collect(maps.Values(schema.Undropped(c))))
+	sameID := func(a, b *fairfeedv1.Column) bool { return a.Id == b.Id }
+	return len(without(lost, columnNames(came))) == 0 && slices.EqualFunc(keyColumns(c.Before), keyColumns(c.After), sameID)
+}
+
+func without(names, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
+}
+
+// findDisplaced returns the ids whose rows rehouse is about to move.
+func (w *Writer) findDisplaced(arrivals []arrival) (ids []int64) {
+	for _, h := range w.holdings {
+		if h.MovingTo != "" {
+			ids = append(ids, h.TableID)
+		}
+	}
+	for _, a := range arrivals {
+		if cmp.Or(w.homeOf(a), a.place) != a.place || !w.fits(a, w.holdings[a.place]) {
+			ids = append(ids, schema.PhysicalIDs(a.Table.Table)...)
+		}
+	}
+	return ids
+}
+
+// rehouse gives each table its own rows in its place, or those of an earlier table of its name, or none.
+func (w *Writer) rehouse(arrivals []arrival) error {
+	for _, place := range slices.Sorted(maps.Keys(w.holdings)) {
+		if h := w.holdings[place]; h != nil && h.MovingTo != "" {
+			if err := w.move(place, *h); err != nil {
+				return err
+			}
+		}
+	}
+	for _, a := range arrivals {
+		if err := w.bringHome(a); err != nil {
+			return err
+		}
+	}
+	next := map[string]*holding{}
+	for _, a := range arrivals {
+		if !w.fits(a, w.holdings[a.place]) {
+			if err := w.setAside(a.place, holding{}); err != nil {
+				return err
+			}
+		}
+		next[a.place] = w.holdingAfter(a)
+	}
+	for place, h := range next {
+		w.setHolding(place, h)
+	}
+	return nil
+}
+
+// bringHome lets the rows that are in the way keep their holding, since their table may be the next to come, or return in a replay.
+func (w *Writer) bringHome(a arrival) error {
+	home := w.homeOf(a)
+	if home == "" || home == a.place {
+		return nil
+	}
+	if err := w.setAside(a.place, *cmp.Or(w.holdings[a.place], new(holding))); err != nil {
+		return err
+	}
+	h := *w.holdings[home]
+	if !w.fits(a, &h) {
+		return w.setAside(home, holding{})
+	}
+	h.MovingTo = a.place
+	return w.move(home, h)
+}
+
+func (w *Writer) holdingAfter(a arrival) *holding {
+	former := cmp.Or(w.holdings[a.place], new(holding))
+	columns := slices.Concat(without(former.Columns, columnNames(a.change.GetBefore().GetColumns())), columnNames(a.Columns))
+	h := &holding{
+		TableID: a.Id, SubscriptionID: w.part.ID, TS: former.TS,
+		Columns: slices.Compact(slices.Sorted(slices.Values(columns))), Key: columnNames(keyColumns(a.Table.Table)),
+	}
+	if !slices.Equal(h.Columns, former.Columns) {
+		h.TS = max(h.TS, w.tables.TS)
+	}
+	return h
+}
+
+// setHolding takes nil for none.
+func (w *Writer) setHolding(place string, h *holding) {
+	former := w.holdings[place]
+	if reflect.DeepEqual(former, h) {
+		return
+	}
+	if former != nil && w.homes[former.TableID] == place {
+		delete(w.homes, former.TableID)
+	}
+	if delete(w.holdings, place); h != nil {
+		w.holdings[place] = h
+	}
+	if w.unsavedHoldings[place] = true; h != nil && h.TableID != 0 {
+		w.homes[h.TableID] = place
+	}
+}
+
+func (w *Writer) setAside(place string, h holding) error {
+	h.MovingTo = w.store.(Mover).Aside(place, "_archived_"+strings.ToLower(rand.Text()[:10]))
+	return w.move(place, h)
+}
+
+// move stores its intent first, so that the next owner can finish it. Until the tables' entries are saved, both places count as spoiled.
+func (w *Writer) move(from string, h holding) error {
+	to := h.MovingTo
+	if err := w.finishSweeps(from, to); err != nil {
+		return err
+	}
+	w.mended = append(w.mended, from, to)
+	err := w.store.Save(w.ctx, []Entry{spoiling(from), spoiling(to), entryOf(holdingPrefix+from, h, true)})
+	if err == nil {
+		err = w.store.(Mover).Move(w.ctx, from, to, w.version(w.tables.TS))
+	}
+	if err != nil {
+		return err
+	}
+	h.MovingTo = ""
+	if w.setHolding(from, nil); h.TableID != 0 {
+		w.setHolding(to, &h)
+	}
+	return w.store.Save(w.ctx, []Entry{entryOf(holdingPrefix+to, h, h.TableID != 0), {Name: holdingPrefix + from}})
+}
