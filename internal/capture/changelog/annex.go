@@ -49,6 +49,7 @@ func (l *Log) NewAnnex(s Stretch, joins uint64) *Annex {
 	log.SetSlices(nil)
 	a := &Annex{stretch: s, span: s.Keys().Span(), first: s.Start(), joins: joins, log: log, files: spiller{Log: log}}
 	l.mu.annexes = append(slices.Clip(l.mu.annexes), a)
+	l.mu.keep = min(l.mu.keep, a.first) // until the next Keep, which goes by Start
 	return a
 }
 

@@ -1,9 +1,13 @@
 package changelog
 
 import (
+	"slices"
+	"time"
+
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // Stretch is a promise that a log has each key's changes above Since and up to Until, all of them and in order.
@@ -79,6 +83,23 @@ func StretchFromProto(message *pullerv1.Stretch) (s Stretch) {
 	return s
 }
 
+// levelWithin is about how long the shards of a second copy take to register. Each begins at a time of its own.
+const levelWithin = 5 * time.Second
+
+// Level shortens a stretch's Since: neighbours that begin at about the same time get the latest of those times.
+func Level(since keys.Timeline) (joined keys.Timeline) {
+	var lowest uint64
+	for _, step := range since {
+		last := len(joined) - 1
+		if last >= 0 && joined[last].End == step.Start && tso.Sub(max(joined[last].TS, step.TS), min(lowest, step.TS)) <= levelWithin {
+			joined[last].End, joined[last].TS, lowest = step.End, max(joined[last].TS, step.TS), min(lowest, step.TS)
+		} else {
+			joined, lowest = append(joined, step), step.TS
+		}
+	}
+	return joined
+}
+
 // Given is what a log's appender has given it. All of that is within the first Blocks blocks.
 type Given struct {
 	Stretches []Stretch
@@ -88,7 +109,9 @@ type Given struct {
 // Stretches returns what can be read of set above from, in the log and in its annexes.
 func (l *Log) Stretches(given Given, set keys.Set, from uint64) (stretches []Stretch) {
 	add := func(s Stretch, of *Log) {
-		if s = s.within(set, max(from, of.FloorOf(set))); len(s.Until) > 0 {
+		floor := max(from, of.FloorOf(set))
+		s.Since = Level(slices.DeleteFunc(slices.Clone(s.Since), func(step keys.Step) bool { return step.TS <= floor }))
+		if s = s.within(set, floor); len(s.Until) > 0 {
 			stretches = append(stretches, s)
 		}
 	}

@@ -46,7 +46,7 @@ func (f *Feed) rememberLocked(shards []*shard) {
 		}
 	}
 	others, floor := keys.Set{keys.Everything}.Subtract(dropped.Keys()), f.log.Floor()
-	f.former.Since = f.former.Since.Only(others).Join(dropped.Since)
+	f.former.Since = f.former.Since.Only(others).Join(changelog.Level(dropped.Since))
 	f.former.Until = f.former.Until.Only(others).Join(dropped.Until.AtMost(shared))
 	f.former.Since.Forget(floor)
 	f.former.Until.Forget(floor)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/budget"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -107,8 +108,16 @@ func (r *repair) sendExcerpt(ctx context.Context, h holding) (logErr, err error)
 		logErr = r.readOwnLog(ctx, h.Stretch, take)
 	} else {
 		defer r.status.borrowing(h.puller)()
-		request := &pullerv1.ReadLogRequest{Established: r.established.Load(), Priority: sub.Priority}
-		logErr = r.service.readPeersLog(ctx, h, request, r.changesTurn(set), true, take)
+		claim := budget.NewClaim(ctx)
+		defer claim.Release()
+		logErr = r.service.readPeersLog(ctx, h, peerRead{
+			request: &pullerv1.ReadLogRequest{Established: r.established.Load(), Priority: sub.Priority}, turn: r.changesTurn(set), inPace: true,
+			reserve: func(bytes int) error { return budget.Await(ctx, claim, bytes) },
+			take: func(message *pullerv1.ReadResponse) error {
+				defer claim.Release()
+				return take(message)
+			},
+		})
 	}
 	if err == nil && ctx.Err() != nil {
 		err = r.jobError(ctx.Err())

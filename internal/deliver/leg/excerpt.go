@@ -166,37 +166,54 @@ func (l *leg) readOwnLog(ctx context.Context, wanted changelog.Stretch, take sen
 	return nil
 }
 
-// readPeersLog gives take the messages of an excerpt, each once the read gate has let it in. It gives up when the peer has
-// been silent for too long or, with inPace, when it has kept the reader waiting for that much longer than its changes cover.
-func (s *Service) readPeersLog(ctx context.Context, h holding, request *pullerv1.ReadLogRequest, t turn, inPace bool, take sender) error {
+// peerRead is how an excerpt is read from a peer.
+type peerRead struct {
+	request *pullerv1.ReadLogRequest
+	// Each message waits at the read gate in turn. reserve is called before it is received, as by packing.Receive.
+	turn    turn
+	reserve func(bytes int) error
+	take    sender
+	// inPace gives the peer up once it has kept the reader waiting for scratch.Slack longer than its changes cover. Otherwise it must be silent for that long.
+	inPace bool
+}
+
+func (s *Service) readPeersLog(ctx context.Context, h holding, read peerRead) error {
 	ctx, cancel := context.WithCancelCause(unwatched(ctx))
 	defer cancel(nil)
 	alarm := time.AfterFunc(scratch.Slack, func() { cancel(errSlowPeer) })
 	defer alarm.Stop()
-	if request.Stretch = h.Proto(); s.config.Zone != nil {
-		request.Zone = s.config.Zone.Name()
+	// waiting runs the alarm's clock, which stands while the reader waits for anything of its own.
+	lost, began := time.Duration(0), time.Now()
+	waiting := func(forPeer bool) {
+		if alarm.Stop(); forPeer {
+			began = time.Now()
+			alarm.Reset(scratch.Slack - lost)
+		} else if read.inPace {
+			lost += time.Since(began)
+		}
 	}
-	stream, err := pullerv1.NewPullerClient(s.config.Dial(h.puller)).ReadLog(ctx, request, packing.Framed())
-	claim := budget.NewClaim(ctx)
-	defer claim.Release()
-	var lost time.Duration
-	for resolved, last := uint64(0), h.Until.Max(); err == nil && resolved < last; claim.Release() {
-		began := time.Now()
-		alarm.Reset(scratch.Slack - lost)
+	reserve := func(bytes int) error {
+		waiting(false)
+		defer waiting(true)
+		return read.reserve(bytes)
+	}
+	if read.request.Stretch = h.Proto(); s.config.Zone != nil {
+		read.request.Zone = s.config.Zone.Name()
+	}
+	stream, err := pullerv1.NewPullerClient(s.config.Dial(h.puller)).ReadLog(ctx, read.request, packing.Framed())
+	for resolved, last := uint64(0), h.Until.Max(); err == nil && resolved < last; waiting(true) {
 		var message *pullerv1.ReadResponse
-		if message, err = packing.Receive(stream, func(bytes int) error { return budget.Await(ctx, claim, bytes) }); err != nil {
+		if message, err = packing.Receive(stream, reserve); err != nil {
 			break
 		}
-		if alarm.Stop(); inPace {
-			lost = max(lost+time.Since(began)-time.Duration(message.CoversNs), 0)
-		}
-		resolved = message.ResolvedTs
+		waiting(false)
+		resolved, lost = message.ResolvedTs, max(lost-time.Duration(message.CoversNs), 0)
 		s.borrowedBytes.Add(float64(len(message.Changes)))
 		if len(message.Changes) > 0 {
-			err = s.config.Backfill.Gate.Wait(ctx, t.request(time.Now(), len(message.Changes)))
+			err = s.config.Backfill.Gate.Wait(ctx, read.turn.request(time.Now(), len(message.Changes)))
 		}
 		if err == nil {
-			err = take(message)
+			err = read.take(message)
 		}
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errSlowPeer) {

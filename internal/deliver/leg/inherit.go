@@ -15,8 +15,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
-// maxJoinSteps bounds those of an annex's end. A second copy begins each shard at a time of its own.
-const maxJoinSteps = 64
+// Copies receive one message of over largeCopyBytes at a time. They are no call of the port, which would ration those.
+const largeCopyBytes = 4 * changelog.BatchBytes
 
 // Inherit plans copies of what peers' logs have of one slice, from needs up to where this puller's log begins. The caller must run each.
 // Probes count on them at once, since legs read at the peer meanwhile. settled is false if another try may find more.
@@ -24,7 +24,7 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 	log, set := s.config.Log, needs.Reached(1)
 	floor, from := log.FloorOf(set), needs.Min(set)
 	defer log.Pin(set, floor).Close()
-	start := s.config.Feed.Given(set, from, 0).Stretches[0].Since.Join(keys.Timeline{{Range: set.Span(), TS: floor}})
+	start := changelog.Level(s.config.Feed.Given(set, from, 0).Stretches[0].Since).Join(keys.Timeline{{Range: set.Span(), TS: floor}})
 	// lower moves start back over a stretch. Keys that lack nothing leave it, as do those that are not followed.
 	lower := func(over changelog.Stretch) {
 		start = start.Earliest(over.Since).Combine(needs, func(begins, needed uint64) uint64 {
@@ -35,7 +35,6 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 		})
 	}
 	lower(changelog.Stretch{})
-	start = coarsen(start)
 	joins := start.Max()
 	// extend goes back through holdings for as long as one leads up to start.
 	extend := func(holdings []holding, take func(holding)) {
@@ -74,24 +73,32 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 	})
 }
 
-// coarsen gives neighbouring steps their highest timestamp.
-func coarsen(fine keys.Timeline) (coarse keys.Timeline) {
-	for neighbours := range slices.Chunk(fine, len(fine)/maxJoinSteps+1) {
-		highest := neighbours.Max()
-		for _, step := range neighbours {
-			coarse.Add(step.Range, highest)
-		}
-	}
-	return coarse
-}
-
 // copyLog goes at the pace of a newcomer's backlog, at both pullers.
 func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex) error {
 	began, bytes := time.Now(), 0
 	t := turn{lane: queue.BySize(queue.Page, s.config.Feed.Count(h.Keys()).Total), rank: h.Start()}
-	err := s.readPeersLog(ctx, h, new(pullerv1.ReadLogRequest), t, false, func(message *pullerv1.ReadResponse) error {
-		bytes += len(message.Changes)
-		return annex.Add(message.Changes, message.ResolvedTs, time.Duration(message.CoversNs))
+	var isLarge bool
+	release := func() {
+		if isLarge {
+			isLarge = false
+			s.largeCopy.Unlock()
+		}
+	}
+	defer release()
+	err := s.readPeersLog(ctx, h, peerRead{
+		request: new(pullerv1.ReadLogRequest), turn: t,
+		reserve: func(bytes int) error {
+			if bytes > largeCopyBytes && !isLarge {
+				s.largeCopy.Lock()
+				isLarge = true
+			}
+			return nil
+		},
+		take: func(message *pullerv1.ReadResponse) error {
+			defer release()
+			bytes += len(message.Changes)
+			return annex.Add(message.Changes, message.ResolvedTs, time.Duration(message.CoversNs))
+		},
 	})
 	if err != nil {
 		annex.Abandon()
