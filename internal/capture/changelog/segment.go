@@ -13,7 +13,8 @@ import (
 
 const (
 	// generations is how many sets of files share the disk limit. A set has a file for each of up to maxSlices slices.
-	generations, maxSlices = 64, 12
+	// Beyond that neighbours share one, and a second copy is then kept or lost with a slice that is reserved.
+	generations, maxSlices = 64, 24
 	// A full disk gives up its oldest file. Those that a reader awaits age slowest, then the spare copies of such, and then all others.
 	awaitedAgeing, spareAgeing, unwantedAgeing = 4, 5, 16
 	// expectFor is how long a call of Expect or Reserve holds.
