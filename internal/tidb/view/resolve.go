@@ -244,7 +244,8 @@ func (s *resolver) inherit(v *version, m move) {
 		v.entry = terms(v.entry)
 		v.entry.Aliases = m.heir.entry.Aliases
 	}
-	if original := s.named[former.originalOf(m.byName.name)]; original != nil && original.entry != nil && m.before.table == nil && !former.singlesOut(m.byName.name) {
+	mayBeShadow := m.before.table == nil && m.byName.leftoverOf == "" && !former.singlesOut(m.byName.name)
+	if original := s.named[former.originalOf(m.byName.name)]; original != nil && original.entry != nil && mayBeShadow {
 		v.entry = terms(v.entry) // The list may not have that table's terms under its name.
 		if former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied); !former.withholds && original.until == 0 {
 			v.entry.Waits = cmp.Or(v.entry.Waits, original.entry.Waits)
