@@ -2,6 +2,7 @@ package leg
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -19,9 +20,11 @@ const shunFor = 30 * time.Second
 // Each excerpt may end short of this puller's log, or fail. The leg's next repair then goes on from there.
 func (r *repair) borrow(ctx context.Context) error {
 	excerpts, rest := r.findExcerpts(ctx)
-	if r.borrowedTo.Store(0); len(excerpts) == 0 {
+	if len(excerpts) == 0 {
+		r.borrowedTo.Store(0)
 		return r.readStore(ctx)
 	}
+	r.borrowedTo.CompareAndSwap(0, math.MaxUint64)
 	defer r.service.config.Log.Pin(r.ranges, r.upTo).Close()
 	group, ctx := contain.WithContext(ctx)
 	if len(rest) > 0 {
@@ -29,7 +32,6 @@ func (r *repair) borrow(ctx context.Context) error {
 		group.Go(func() error { return r.readStore(ctx) })
 	} else {
 		r.debt.state = r.stream // The store's first read for this stream is yet to come.
-		r.borrowedTo.Store(r.upTo)
 	}
 	failed := make([]bool, len(excerpts))
 	for i, h := range excerpts {
@@ -93,10 +95,12 @@ func (r *repair) sendExcerpt(ctx context.Context, h holding) (logErr, err error)
 		}
 		if excerpt.ResolvedTs > told {
 			told = excerpt.ResolvedTs
-			r.borrowedTo.CompareAndSwap(r.upTo, told)
 			ahead := until.AtMost(told)
 			if message.ResolvedTs = r.progress().Advance(0, ahead).Min(r.leg.ranges); message.ResolvedTs < told {
 				message.Ahead = ahead.Proto()
+			}
+			if message.ResolvedTs > r.leg.request.Leg.ProgressTs {
+				r.borrowedTo.CompareAndSwap(math.MaxUint64, message.ResolvedTs)
 			}
 		} else if len(message.Changes) == 0 {
 			return nil

@@ -119,6 +119,6 @@ func (l *leg) leaveDebt(d debt) {
 // a feed's catch-up is logged shard by shard, and no watermark passes any of it until all is there.
 func (t *tail) noteStride(watermark uint64) {
 	if t.anyAttached() && t.progress().TS == t.request.Leg.ProgressTs {
-		t.debt.UpTo, t.debt.Logged = max(t.debt.UpTo, watermark), t.debt.Logged || t.debt.UpTo == 0
+		t.debt.UpTo, t.debt.Logged = max(t.debt.UpTo, watermark), t.debt.isFirst
 	}
 }

@@ -51,7 +51,7 @@ type leg struct {
 
 	sub                   atomic.Pointer[catalog.Subscription]
 	established, recalled atomic.Bool
-	// borrowedTo is set while logs have served all of its repairs: to the first watermark that they brought, or else to the end of the debt.
+	// borrowedTo is 0 unless its last repair read some log. It is then the first watermark that one has brought, or else the highest timestamp.
 	borrowedTo atomic.Uint64
 	// aged is the last forecast's, and aging paces the next.
 	aged  atomic.Bool

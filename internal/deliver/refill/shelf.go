@@ -84,7 +84,7 @@ func (c *claim) recent() bool { return c.legs > 0 || time.Since(c.used) <= linge
 type Debt struct {
 	// UpTo ends a stretch of changes that may have no watermark inside it.
 	UpTo uint64
-	// Logged says that the log has all of it, and that only one stream has ended there.
+	// Logged says that the logs have some of it, and that only one stream has ended there.
 	Logged bool
 	// Reach, unless 0, is how far a read in key order may go. The leg began such reads From a timestamp, and At a time.
 	Reach time.Duration
