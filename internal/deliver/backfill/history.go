@@ -35,9 +35,9 @@ var errPlanAgain = errors.New("the read must be planned again")
 
 // History is the Source of the changes above From, or above Ahead where that is later. It serves one job.
 type History struct {
-	From           uint64
-	Ahead          keys.Timeline
-	PreviousValues bool
+	From     uint64
+	Ahead    keys.Timeline
+	Previous change.Previous
 	// Resolved says how far the store has resolved the job's ranges by now, which is as far as a shard is read:
 	// the store sends those changes anyway, and the log may have lost them when the job ends.
 	Resolved func() uint64
@@ -135,7 +135,10 @@ func (h *History) advance(r *read, page Page) Page {
 		return Page{}
 	}
 	if page.shared != nil {
-		page.Changes = change.Filter(page.Changes, func(c *change.Change) bool { return h.owes(r, c.Key, c.CommitTS) })
+		page.Changes = change.Filter(page.Changes, func(c *change.Change) bool {
+			c.Keep(h.Previous)
+			return h.owes(r, c.Key, c.CommitTS)
+		})
 	}
 	switch partial, long := t.longKey(); {
 	case page.TS == t.history.newest:

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -75,7 +76,7 @@ func (c *historyCall) readVersions(ctx context.Context) (err error) {
 	visit := func(row *tikv.Row) {
 		first.linkBytes += int64(2*len(row.Key) + len(row.Value) + 2*changeOverheadBytes)
 		if c.owes(row) {
-			c.pages.addInOrder(new(row.Change(first.source.PreviousValues)))
+			c.pages.addInOrder(new(c.change(row)))
 		}
 	}
 	var upTo uint64
@@ -97,7 +98,7 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 		defer c.pool.unbounded.Add(-1)
 		c.request.Messages.MaxBytes = tikv.MaxHistoryMessageBytes
 	}
-	stopped, previousValues := false, c.readers[0].source.PreviousValues
+	stopped := false
 	err := c.pool.Store.History(ctx, c.request, func(row *tikv.Row) bool {
 		if c.flowing.IsZero() {
 			c.flowing, c.firstKey = time.Now(), string(row.Key)
@@ -111,7 +112,7 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 		case !c.pages.turnTo(row.Key) && !c.pauseAt(string(row.Key)):
 			stopped = true
 		case c.owes(row):
-			change := row.Change(previousValues)
+			change := c.change(row)
 			stopped = !c.pages.add(&change)
 		default:
 			stopped = !c.pages.skip(bytes)
@@ -122,6 +123,12 @@ func (c *historyCall) catchUp(ctx context.Context) error {
 		c.offerCut(keys.Range{Start: c.pages.request.Span.Start, End: key})
 	}
 	return err
+}
+
+func (c *historyCall) change(row *tikv.Row) change.Change {
+	made := row.Change(true)
+	made.Keep(c.pages.previous)
+	return made
 }
 
 func (c *historyCall) owes(row *tikv.Row) bool {

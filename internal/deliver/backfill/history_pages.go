@@ -30,8 +30,9 @@ type historyPages struct {
 	bytes, maxBytes, grownBytes, largestRow int
 	// keyBytes is the key's part of bytes, and skippedBytes counts its changes that nobody wants.
 	keyBytes, skippedBytes int
-	// upTo is as far as any reader wants a key.
-	upTo uint64
+	// upTo is as far as any reader wants a key, and previous the most that any wants of its changes.
+	upTo     uint64
+	previous change.Previous
 	// postponed is the key that was left for reads of its own, if any.
 	postponed string
 }
@@ -41,6 +42,7 @@ func newHistoryPages(request tikv.HistoryRequest, readers []*historyReader) *his
 	p := &historyPages{request: request, left: request.Span}
 	for _, r := range readers {
 		p.pool, p.maxBytes, p.upTo = r.job.pool, p.maxBytes+r.maxBytes, max(p.upTo, r.task.history.newest)
+		p.previous = max(p.previous, r.source.Previous)
 	}
 	return p
 }

@@ -92,7 +92,7 @@ func (f *fixture) start(request order) (_ *Job, stop func()) {
 	}
 	if request.history != nil {
 		given := request.history
-		h := History{From: given.From, Ahead: given.Ahead, PreviousValues: given.PreviousValues, Resolved: given.Resolved, End: given.End, Ceiling: given.Ceiling}
+		h := History{From: given.From, Ahead: given.Ahead, Previous: given.Previous, Resolved: given.Resolved, End: given.End, Ceiling: given.Ceiling}
 		if h.Resolved == nil {
 			h.Resolved = func() uint64 { return request.TS }
 		}
@@ -139,9 +139,8 @@ func (f *fixture) want(request order, k int) (encoded []byte) {
 		if row.Delete {
 			c.Op = fairfeedv1.Change_DELETE
 		}
-		if h.PreviousValues {
-			c.PreviousValue = row.OldValue
-		}
+		c.PreviousValue = row.OldValue
+		c.Keep(h.Previous)
 		encoded = change.Append(encoded, &c)
 	}
 	return encoded
@@ -187,7 +186,7 @@ func snapshot(ranges ...keys.Range) order {
 
 func history(ranges ...keys.Range) order {
 	ahead := keys.Timeline{{Range: keyRange(5, 10), TS: snapshotTS + 2}, {Range: keyRange(100, 300), TS: snapshotTS + 1}}
-	return order{Request: Request{Ranges: ranges}, TS: snapshotTS + 500, history: &History{From: snapshotTS, Ahead: ahead, PreviousValues: true}}
+	return order{Request: Request{Ranges: ranges}, TS: snapshotTS + 500, history: &History{From: snapshotTS, Ahead: ahead, Previous: change.AllPrevious}}
 }
 
 func TestEveryRowComesOnceDespiteTrouble(t *testing.T) {

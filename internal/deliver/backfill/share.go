@@ -39,7 +39,7 @@ func (s *sharedReads) takeAlong(first *historyReader) []*historyReader {
 		// Only equal spans of a fragile shard are shared. Its read resumes after the last row that it took, and a reader
 		// of fewer keys could raise the read's end so far that a live row, which comes out of key order, counted as that row.
 		onTheWay := span.Contains(r.task.span.Start) && (!route.Fragile() || r.task.span == first.task.span)
-		return onTheWay && r.task.route == route && r.oldest >= floor && r.source.PreviousValues == first.source.PreviousValues
+		return onTheWay && r.task.route == route && r.oldest >= floor
 	})
 	for _, r := range others {
 		if r.run.untaken.Add(-1) == 0 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 	"github.com/fairfeed/fairfeed/internal/schedule/slots"
@@ -62,7 +63,7 @@ func TestSharedReadsGiveEachJobItsOwn(t *testing.T) {
 				for i, ranges := range []keys.Set{{keys.Everything}, scattered, {keys.Everything}, {keyRange(90, 310)}, scattered} {
 					request := order{
 						Request: Request{Ranges: ranges}, TS: snapshotTS + 4 + 150*uint64(i),
-						history: &History{From: snapshotTS + uint64(store.roll(4)), PreviousValues: i%2 == 0},
+						history: &History{From: snapshotTS + uint64(store.roll(4)), Previous: change.Previous(i % 3)},
 					}
 					readers.Go(func() { f.read(request) })
 				}
@@ -112,25 +113,26 @@ func TestJobsShareOneCopyOfALargeRow(t *testing.T) {
 
 func TestWhichReadsAreTakenAlong(t *testing.T) {
 	for name, c := range map[string]struct {
-		shard                 keys.Range
-		start                 string
-		from                  uint64
-		previousValues, taken bool
+		shard    keys.Range
+		start    string
+		from     uint64
+		previous change.Previous
+		taken    bool
 	}{
 		"a like one":                   {shard: keys.Range{End: "q"}, start: "b", from: 985, taken: true},
 		"one that begins further on":   {shard: keys.Range{End: "q"}, start: "c", from: 990, taken: true},
 		"but not in a fragile shard":   {shard: keys.Everything, start: "c", from: 990},
 		"nor one that begins before":   {shard: keys.Range{End: "q"}, start: "a", from: 990},
 		"nor a far longer one":         {shard: keys.Range{End: "q"}, start: "b", from: 1},
-		"nor one with previous values": {shard: keys.Range{End: "q"}, start: "b", from: 990, previousValues: true},
+		"but one with previous values": {shard: keys.Range{End: "q"}, start: "b", from: 990, previous: change.AllPrevious, taken: true},
 	} {
-		reader := func(start string, from uint64, previousValues bool) *historyReader {
+		reader := func(start string, from uint64, previous change.Previous) *historyReader {
 			t := &task{span: keys.Range{Start: start, End: "q"}, route: tikv.Route{Range: c.shard}, history: historyState{newest: 1000}}
-			return &historyReader{read: &read{oldest: from, task: t}, source: &History{PreviousValues: previousValues}, run: new(historyRun)}
+			return &historyReader{read: &read{oldest: from, task: t}, source: &History{Previous: previous}, run: new(historyRun)}
 		}
 		var shared sharedReads
-		shared.add(reader(c.start, c.from, c.previousValues))
-		if taken := len(shared.takeAlong(reader("b", 990, false))) > 0; taken != c.taken {
+		shared.add(reader(c.start, c.from, c.previous))
+		if taken := len(shared.takeAlong(reader("b", 990, change.NoPrevious))) > 0; taken != c.taken {
 			t.Errorf("%s: taken is %t", name, taken)
 		}
 	}

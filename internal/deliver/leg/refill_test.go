@@ -68,6 +68,21 @@ func TestAConsumerThatKeepsCrashingCatchesUp(t *testing.T) {
 	}
 }
 
+func TestADebtThatOutgrowsTheDiskIsReadOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+		giveDisk(t, m, service, 1<<20)
+		r := &reader{model: m, service: service, ts: now()}
+		time.Sleep(2 * time.Minute)
+		r.readUntil(t, now())
+		m.locked(func() {
+			if m.fetches["a"] != 1 || r.inStep == 0 {
+				t.Errorf("the shards were read %v times, and %d messages came in time order", m.fetches, r.inStep)
+			}
+		})
+	})
+}
+
 // liveOnce reads a new stream until the consumer crashes.
 func (r *reader) liveOnce(ctx context.Context, t *testing.T, session uint64) {
 	r.got, r.ahead = make(map[string][]uint64), nil

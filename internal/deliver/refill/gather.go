@@ -24,7 +24,7 @@ type Gathering struct {
 // takes reports whether order shares keys with g, and is about as large and as old as its first.
 func (g *Gathering) takes(order Order) bool {
 	own, other := order.To-order.From, g.first.To-g.first.From
-	return order.Lane == g.first.Lane && order.PreviousValues == g.first.PreviousValues && max(own, other) <= 2*min(own, other) &&
+	return order.Lane == g.first.Lane && order.Previous == g.first.Previous && max(own, other) <= 2*min(own, other) &&
 		slices.ContainsFunc(order.Ranges, g.Ranges.Overlaps)
 }
 

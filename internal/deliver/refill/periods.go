@@ -18,6 +18,8 @@ const (
 	periodCount = 32
 	// extentBytes is the most that is written at a time, and readBytes the least that is read.
 	extentBytes, readBytes = 64 << 10, 192 << 10
+	// fileBytes is the most that a file takes beyond its contents.
+	fileBytes = 4 << 10
 )
 
 // ErrUnreadable means that a period has been damaged or given up.
@@ -78,6 +80,24 @@ func (r *Refill) add(pages []backfill.Page, maxBytes int64) (buffers int64) {
 		r.writeLocked(i)
 	}
 	return 0
+}
+
+// makeRoom reports whether the disk holds pages beside all refills' buffers. It takes room only from peeks, so no consumer's read is thrown away.
+func (r *Refill) makeRoom(pages []backfill.Page) bool {
+	r.shelf.diskMu.Lock()
+	defer r.shelf.diskMu.Unlock()
+	need := r.shelf.bufferBytes.Load() + periodCount*fileBytes
+	for _, page := range pages {
+		need += int64(len(page.Changes))
+	}
+	for r.shelf.config.Disk.Free() < need {
+		victim := r.shelf.yielder(r)
+		if !r.shelf.outranks(r, victim) {
+			return false
+		}
+		victim.dropLatestLocked()
+	}
+	return true
 }
 
 func (r *Refill) bufferLocked(ts uint64, encoded []byte) {

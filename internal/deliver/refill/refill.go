@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
+	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
 // Order asks for the changes above From, up to To, which the store must have resolved.
@@ -15,8 +17,11 @@ type Order struct {
 	backfill.Request
 	From, To uint64
 	// NotBefore rules out a read of the store that began earlier.
-	NotBefore      uint64
-	PreviousValues bool
+	NotBefore uint64
+	Previous  change.Previous
+	// SomeKeys says that the reader can use changes that no watermark follows yet. If the disk does not hold all, it
+	// then gets all changes of the keys that were read, and otherwise the oldest changes of all keys.
+	SomeKeys bool
 }
 
 // Refill is one read of the store, and what the disk has kept of it.
@@ -34,6 +39,12 @@ type Refill struct {
 	// The disk kept its earlier pages for waited, and waiting times the current ones.
 	waited  time.Duration
 	waiting func() time.Duration
+	// someKeys holds while all of its readers' orders say so. It is then full once the disk has no room for its next pages, and reads no more.
+	someKeys atomic.Bool
+	full     bool
+	// read is the keys whose changes it has got, of which the first joined are a keys.Set. These and full are final once ready is closed.
+	read   []keys.Range
+	joined int
 
 	claims         int      // under Shelf.mu
 	servesConsumer bool     // under Shelf.mu
@@ -44,7 +55,8 @@ func (s *Shelf) start(order Order) *Refill {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Refill{order: order, shelf: s, cancel: cancel, ready: make(chan struct{}), periods: newPeriods(order.From, order.To)}
 	r.to.Store(order.To)
-	order.Source = &backfill.History{From: order.From, PreviousValues: order.PreviousValues, Resolved: func() uint64 { return order.To }, Ceiling: &r.to}
+	r.someKeys.Store(order.SomeKeys)
+	order.Source = &backfill.History{From: order.From, Previous: order.Previous, Resolved: func() uint64 { return order.To }, Ceiling: &r.to}
 	r.job = s.config.Backfill.NewJob(order.Request)
 	pin := s.config.Log.Pin(order.Ranges, order.To) // so that the log can take over, also from a later leg
 	s.running.Go(func() {
@@ -60,7 +72,7 @@ func (s *Shelf) start(order Order) *Refill {
 	return r
 }
 
-// fill keeps nothing unless it has read every shard. Its readers then ask the store themselves, and learn why.
+// fill keeps nothing if its read fails. Its readers then ask the store themselves, and learn why.
 func (r *Refill) fill(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -68,6 +80,10 @@ func (r *Refill) fill(ctx context.Context) {
 	defer func() { r.shelf.charge(-charged) }()
 	r.job.Start(ctx)
 	for pages := range r.job.Pages() {
+		if r.full = r.full || r.someKeys.Load() && !r.makeRoom(pages); r.full {
+			pages = nil
+		}
+		r.noteRead(pages)
 		buffers := r.add(pages, r.shelf.memoryEach())
 		// Those that began when there were fewer may hold more than their share, and be waiting for the gate.
 		if !r.shelf.charge(buffers - charged) {
@@ -75,24 +91,45 @@ func (r *Refill) fill(ctx context.Context) {
 			r.shelf.charge(-charged)
 		}
 		charged = buffers
-		if r.failed() {
+		if r.failed() || r.full {
 			cancel()
 		}
 		r.job.Done()
 	}
-	if r.job.Err() != nil {
+	r.read = keys.NewSet(r.read...).Intersect(r.order.Ranges)
+	if len(r.read) == 0 || r.job.Err() != nil && !r.full {
 		r.discard()
 	}
 	r.add(nil, 0)
 }
 
+func (r *Refill) noteRead(pages []backfill.Page) {
+	for _, page := range pages {
+		if page.TS == r.order.To {
+			r.read = append(r.read, page.Range)
+		}
+	}
+	if len(r.read) > 2*r.joined+1024 {
+		r.read = keys.NewSet(r.read...)
+		r.joined = len(r.read)
+	}
+}
+
+// Keys returns those whose changes it has, or is reading.
+func (r *Refill) Keys() keys.Set {
+	if r.Finished() && r.full && !r.failed() {
+		return r.read
+	}
+	return r.order.Ranges
+}
+
 func (r *Refill) failed() bool { return r.To() == r.order.From }
 
 func (r *Refill) outcome() string {
-	switch r.To() {
-	case r.order.From:
+	switch {
+	case r.failed():
 		return "none"
-	case r.order.To:
+	case !r.Overflowed() && len(r.order.Ranges.Subtract(r.read)) == 0:
 		return "all"
 	}
 	return "part"
@@ -109,7 +146,7 @@ func (r *Refill) serves(order Order) bool {
 		to = r.order.To
 	}
 	return r.order.From <= order.From && order.From < to && r.order.To >= order.NotBefore &&
-		(r.order.PreviousValues || !order.PreviousValues) && len(order.Ranges.Subtract(r.order.Ranges)) == 0
+		r.order.Previous >= order.Previous && len(order.Ranges.Subtract(r.Keys())) == 0
 }
 
 // Job returns its read of the store.

@@ -142,7 +142,9 @@ func (f *fixture) check(r *Refill) error {
 	for period := r.After(r.order.From); period != nil; period = r.After(period.End) {
 		err := r.Read(period, func(int) error { return nil }, func(changes []byte, _ float64, _ time.Duration) error {
 			for c := range change.All(changes) {
-				got[string(c.Key)] = append(got[string(c.Key)], c.CommitTS)
+				if r.Keys().Contains(string(c.Key)) {
+					got[string(c.Key)] = append(got[string(c.Key)], c.CommitTS)
+				}
 			}
 			return nil
 		})
@@ -150,7 +152,7 @@ func (f *fixture) check(r *Refill) error {
 			return err
 		}
 		for key, commits := range f.store.commits {
-			want := slices.DeleteFunc(slices.Clone(commits), func(ts uint64) bool { return ts <= r.order.From || ts > period.End || !r.order.Ranges.Contains(key) })
+			want := slices.DeleteFunc(slices.Clone(commits), func(ts uint64) bool { return ts <= r.order.From || ts > period.End || !r.Keys().Contains(key) })
 			if !slices.Equal(got[key], want) {
 				f.t.Fatalf("up to %d, %s has %d changes, want these %d in order", period.End, key, len(got[key]), len(want))
 			}
@@ -179,10 +181,30 @@ func TestPassesGiveEveryChangeInTimeOrder(t *testing.T) {
 	}
 }
 
+// The first key has half of the changes, and the disk holds those.
+func TestAFullRefillKeepsTheKeysThatItHasRead(t *testing.T) {
+	for seed := range uint64(4) {
+		run(t, seed, debtBytes*9/10, func(f *fixture) {
+			left, passes := order("a", "i", from), 0
+			for left.SomeKeys = true; len(left.Ranges) > 0; passes++ {
+				r := f.Claim(Reader{}, left)
+				if err := f.check(r); err != nil || r.To() != to {
+					t.Fatalf("the pass over %v came to %d: %v", left.Ranges, r.To(), err)
+				}
+				left.Ranges = left.Ranges.Subtract(r.Keys())
+				time.Sleep(2 * linger)
+			}
+			if passes < 2 || passes > 3 {
+				t.Errorf("it took %d passes", passes)
+			}
+		})
+	}
+}
+
 func TestReadersShareARefillThatCoversThem(t *testing.T) {
 	run(t, 1, plenty, func(f *fixture) {
 		first, withPrevious := f.Claim(Reader{}, order("b", "h", from+5)), order("b", "h", from+5)
-		withPrevious.PreviousValues = true
+		withPrevious.Previous = change.DeletedRows
 		for i, c := range []struct {
 			order  Order
 			shares bool

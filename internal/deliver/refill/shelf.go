@@ -3,7 +3,7 @@
 // The store gives history in key order, so no watermark can pass any of it until all
 // is read. A Refill reads it onto the puller's disk at the store's pace, whatever
 // happens to the leg that asked, and is then read in time order by all who need it.
-// If the disk holds only part, it keeps the oldest. See journal/catch-up.md.
+// If the disk holds only part, it keeps the keys that it has read, or else the oldest changes. See journal/catch-up.md.
 package refill
 
 import (
@@ -152,10 +152,14 @@ func (s *Shelf) Claim(reader Reader, order Order) *Refill {
 	}
 	switch {
 	case c.refill == nil:
+		return nil
 	case reader.Consumer:
 		c.refill.servesConsumer = true
 	default:
 		c.refill.claims++
+	}
+	if !order.SomeKeys {
+		c.refill.someKeys.Store(false)
 	}
 	return c.refill
 }
@@ -267,6 +271,13 @@ func (s *Shelf) yielder(r *Refill) *Refill {
 		}
 	}
 	return r
+}
+
+// outranks reports whether only r serves a consumer.
+func (s *Shelf) outranks(r, other *Refill) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return r.servesConsumer && !other.servesConsumer
 }
 
 // memoryEach is what one refill may use for its buffers, and again for its index.
