@@ -2,6 +2,7 @@ package queue_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -25,7 +26,11 @@ type nodeModel struct {
 	// catchUp is how long a registration of that puller holds one of the node's permits.
 	catchUp func(puller int) time.Duration
 
+	// unread, if set, is how long an answer waits at a saturated puller, if it finds no other waiting.
+	unread func() time.Duration
+
 	windows []queue.Window
+	inboxes map[int][]func()
 	slots   []int // how many each puller has
 	events  map[time.Duration][]func()
 	now     time.Duration
@@ -45,8 +50,10 @@ type modelRequest struct {
 func (m *nodeModel) run() {
 	m.windows, m.slots, m.served = make([]queue.Window, m.pullers), make([]int, m.pullers), make([]int, m.pullers)
 	m.events = make(map[time.Duration][]func())
+	m.inboxes = make(map[int][]func())
 	for p := range m.pullers {
 		m.windows[p].SetWire(m.roundTrip, 0)
+		m.windows[p].Saturated = m.unread != nil
 		m.fill(p)
 	}
 	for range permits {
@@ -96,11 +103,11 @@ func (m *nodeModel) useSlot(p int, termEnd time.Duration) {
 }
 
 func (m *nodeModel) send(p int, release func()) {
-	sent, outstanding := m.now, m.windows[p].Used()+m.slots[p]
+	sent, outstanding, together := m.now, m.windows[p].Used()+m.slots[p], m.windows[p].Send(m.now)
 	answered := func() {
 		release()
 		m.served[p]++
-		m.windows[p].Served(outstanding, m.now-sent, m.now)
+		m.windows[p].Served(outstanding, together, m.now-sent, m.now)
 		m.fill(p)
 	}
 	m.after(m.roundTrip/2, func() { m.waiting = append(m.waiting, modelRequest{p, answered}) })
@@ -112,10 +119,24 @@ func (m *nodeModel) serve() {
 		m.waiting = m.waiting[1:]
 		m.after(m.catchUp(request.puller), func() {
 			m.running--
-			m.after(m.roundTrip/2, request.answered)
+			m.after(m.roundTrip/2, func() { m.receive(request) })
 		})
 	}
 	m.mostWaiting = max(m.mostWaiting, len(m.waiting))
+}
+
+func (m *nodeModel) receive(request modelRequest) {
+	p := request.puller
+	if m.unread == nil {
+		request.answered()
+	} else if m.inboxes[p] = append(m.inboxes[p], request.answered); len(m.inboxes[p]) == 1 {
+		m.after(m.unread(), func() {
+			for _, answered := range m.inboxes[p] {
+				answered()
+			}
+			m.inboxes[p] = nil
+		})
+	}
 }
 
 // busy returns the share of the node's time that so many of the last puller's catch-ups took.
@@ -149,13 +170,32 @@ func TestWindowsKeepANodeBusyAndItsQueueShort(t *testing.T) {
 	}
 }
 
+// Three pullers may have a wide window. Each reads its answers at once or much later, as its processors allow.
+func TestTheWindowsOfSaturatedPullersStayWithinTheCap(t *testing.T) {
+	const ms = time.Millisecond
+	for _, catchUp := range []time.Duration{2 * ms, 6 * ms} {
+		for _, longest := range []time.Duration{10 * ms, 40 * ms, 100 * ms} {
+			for _, pullers := range []int{1, 3} {
+				random := rand.New(rand.NewPCG(uint64(pullers), uint64(longest)))
+				m := nodeModel{pullers: pullers, catchUp: func(int) time.Duration { return catchUp }}
+				m.unread = func() time.Duration { return time.Duration(random.Int64N(int64(longest))).Truncate(modelStep) }
+				m.run()
+				backlog, mostWaiting := time.Duration(m.mostWaiting)*catchUp/permits, time.Duration(pullers)*(queue.StandingWork+catchUp)
+				if backlog > mostWaiting || backlog < queue.StandingWork/2 {
+					t.Errorf("with %d pullers up to %v late, %v of catch-ups of %v waited", pullers, longest, backlog, catchUp)
+				}
+			}
+		}
+	}
+}
+
 // After a fault the puller's own link is full, and each answer is later than the quickest by that queue.
 func TestAWindowStaysOpenBehindAQueueOnThePullersLink(t *testing.T) {
 	const roundTrip, linkQueue, catchUp = 10 * time.Millisecond, 45 * time.Millisecond, 2 * time.Millisecond
 	var w queue.Window
 	w.SetWire(roundTrip, linkQueue)
 	for range 20 {
-		w.Served(w.Room()+1, roundTrip+linkQueue+catchUp, 0) // one more holds a slot
+		w.Served(w.Room()+1, 1, roundTrip+linkQueue+catchUp, 0) // one more holds a slot
 	}
 	if w.Room() < permits {
 		t.Errorf("the window holds %d", w.Room())
@@ -180,17 +220,17 @@ func TestAStreamThatIsBehindLeavesPermitsForTheOthers(t *testing.T) {
 func TestAWindowStaysAsSmallAsABusyNodeWantsIt(t *testing.T) {
 	var w queue.Window
 	for range 7 {
-		w.Served(8, time.Millisecond, 0)
+		w.Served(8, 8, time.Millisecond, 0)
 	}
 	w.Hold(time.Second)
 	for range 3 {
 		w.Shrink()
 	}
-	w.Served(8, time.Millisecond, time.Second/2)
+	w.Served(8, 8, time.Millisecond, time.Second/2)
 	if w.Room() != 5 {
 		t.Errorf("after three of eight were refused, there is room for %d", w.Room())
 	}
-	w.Served(8, time.Millisecond, time.Second)
+	w.Served(8, 8, time.Millisecond, time.Second)
 	if w.Room() != 6 {
 		t.Errorf("a second later there is room for %d, want 6", w.Room())
 	}
@@ -200,11 +240,11 @@ func TestAnswersThatWaitAtThePullerDoNotNarrowAWindow(t *testing.T) {
 	for saturated, want := range map[bool]int{false: 1, true: 21} {
 		var w queue.Window
 		for range 20 {
-			w.Served(20, time.Millisecond, 0)
+			w.Served(20, 20, time.Millisecond, 0)
 		}
 		w.Saturated = saturated
 		for range 20 {
-			w.Served(20, time.Second, 0)
+			w.Served(20, 20, time.Second, 0)
 		}
 		if w.Room() != want {
 			t.Errorf("saturated is %t, and there is room for %d", saturated, w.Room())

@@ -108,7 +108,7 @@ func (b *borrower) release(t *Ticket, served bool) {
 	t.held = now - t.startedAt
 	switch {
 	case served && class.Registers():
-		n.window.Served(int(t.outstanding), t.held, now)
+		n.window.Served(int(t.outstanding), int(t.together), t.held, now)
 		n.timeRegistration(t)
 	case served:
 		n.measure(t)
@@ -211,6 +211,9 @@ func (n *backlog) start(t *queue.Task[*Ticket]) {
 		n.wakes.allowed = max(n.wakes.allowed-1, 0)
 	}
 	t.Value.startedAt, t.Value.outstanding = n.borrower.now(), uint16(min(n.registrations(), math.MaxUint16))
+	if t.Class.Registers() {
+		t.Value.together = uint16(min(n.window.Send(t.Value.startedAt), math.MaxUint16))
+	}
 	t.Value.crowded = (n.window.Used() > 1 || t.Class == queue.Standby) && t.Owner != LongOwner
 	n.borrower.starting = append(n.borrower.starting, t.Value)
 	n.borrower.wake.Raise()

@@ -47,8 +47,8 @@ type Ticket struct {
 	termEnd time.Duration
 	// held is how long it had its slot, once it has been released.
 	startedAt, held time.Duration
-	// outstanding is how many registrations the puller had at the node at startedAt, this one included.
-	outstanding uint16
+	// outstanding is how many registrations the puller had at the node at startedAt, this one included. It sent together of them at once.
+	outstanding, together uint16
 	// inWindow says that it started without a slot, and crowded is as in Crowded.
 	inWindow, crowded bool
 	wakes             bool
