@@ -22,6 +22,18 @@ If a column goes and another comes, and the steps do not pair them, the table is
 Routes, rules and seeks change a table with no schema change, and an archive's readers have tables that the source lacks. So the register has the definition that was last announced under each name.
 A list never changes partitions, since the rows that a reader has need not fit. One case has no right message, and stops: a sink of events that skips drops and not truncations, when a partition is truncated after another was dropped.
 
+## Going back
+
+| Option | Result |
+|---|---|
+| Know a seek by its generation | An import keeps that, and a successor begins at 1 again. So the sink goes by the list's timestamp: a restart repeats at most the very next DDL |
+| Undo the DDLs by `ALTER` | The reader's rows are of later. They need not fit the earlier table, nor one on the way, such as a unique key that was added and dropped. Only an archive does so, since its rows cannot come again |
+| Drop the table, create it and send its rows | Chosen |
+| A generation in every message's key | A DDL that is repeated across the upgrade would run twice. So keys change only once the stream has gone back |
+
+A table that was created after the seek's target stays until its `CREATE` comes again, and is dropped just before. The same now frees any name that only readers still have.
+With no snapshot and `readers=events`, a table with no key gets the rows of the repeated changes twice, as after any replay.
+
 ## The oracle
 
 `TestAReaderWhoRunsTheMessagesHasTheSourcesRows` has a MySQL run the messages and apply the rows from Apache's broker. It compares every table with the source's at the first watermark after each DDL.

@@ -53,7 +53,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka
 
-- [A seek back does not take readers of DDL messages back over a DDL](seek-back-does-not-undo-ddl.md)
 - [An update of a hashed column is a delete and an insert in two partitions](hashed-column-update-spans-partitions.md)
 - [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md)
 
@@ -522,6 +521,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A seek back did not take readers of DDL messages back over a DDL](seek-back-does-not-undo-ddl.md)
 - [A loss of records went unnoticed in partitions that were written long ago](older-partitions-go-back-unnoticed.md)
 - [A running part of a Kafka sink could hide the loss of another's records](running-part-hides-lost-records.md)
 - [An archive's DDL messages dropped columns of the rows that it kept](archive-messages-drop-kept-columns.md)

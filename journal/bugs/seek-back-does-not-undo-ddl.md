@@ -1,11 +1,13 @@
-# A seek back does not take readers of DDL messages back over a DDL
+# A seek back did not take readers of DDL messages back over a DDL
 
 **Found by** an independent model-run test of Kafka's DDL messages. The release before has it too.
 
-**How it shows** Copies have `ddl=true`. After `RENAME TABLE t TO u`, the subscription seeks with a snapshot to before the rename. `u` is emptied, and the rows come for `t`, which a MySQL that runs the messages no longer has.
+**How it showed** Copies had `ddl=true`. After `RENAME TABLE t TO u`, the subscription sought with a snapshot to before the rename. `u` was emptied, and the rows came for `t`, which a MySQL that runs the messages no longer had. An older export, or a successor that starts earlier, did the same.
 
-**Cause** `announceList` says nothing if what readers were told is ahead of the stream. That suits a repeat after a restart, but not a seek.
+**Cause** A list said nothing if what readers were told was ahead of the stream. That suits a repeat after a restart, and nothing else.
 
-**What is left to try** Store the generation with what was told, and have a later one's list send the messages that undo the DDLs. That alone would be wrong: the rename then comes again under the key that it had, and readers skip it as a repeat. So the keys of DDL messages need the generation too.
+**Fix** A table whose DDLs are to come again is dropped, created as it was, and sent again. The messages that follow have new keys. See [going back](../ddl-messages.md#going-back).
 
-**Test** `TestASeekBackTakesReadersBackOverARename`, which is expected to fail.
+**Cost** A scan of each table that the seek takes back over a DDL, for readers of events too.
+
+**Test** `TestASeekBackTakesReadersBackOverARename`, and the cases `rewound` of `TestAReaderWhoRunsTheMessagesHasTheSourcesRows`.

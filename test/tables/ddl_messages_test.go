@@ -189,6 +189,26 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 			t.Errorf("under its new route the table has %v", r.query("SELECT id FROM sales"))
 		}
 	})
+	for _, name := range []string{"copies", "events"} {
+		for i, flag := range []string{"", "--snapshot"} {
+			play(fmt.Sprint("rewound_", name, i), func(t *testing.T, database string) {
+				k.newMessageReader(t, target, database, "readers="+name, "--renames=drop").playRewound(k, flag, rand.New(rand.NewPCG(*seed, uint64(i))))
+			})
+		}
+	}
+	play("rewound_archive", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete,truncate,drop")
+		r.source.run("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT t VALUES (1, 10), (2, 20); DELETE FROM t WHERE id = 1")
+		before := r.source.landed()
+		r.source.run("ALTER TABLE t RENAME COLUMN a TO b, ADD c INT; RENAME TABLE t TO u; INSERT u VALUES (3, 30, 31); CREATE TABLE t LIKE u")
+		r.follow(k)
+		k.expect(t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d --snapshot", name, before))
+		r.source.run("INSERT t VALUES (4, 40, 41)")
+		r.follow(k)
+		if got := fmt.Sprint(r.query("SELECT id, b, IFNULL(c, 0) FROM u UNION ALL SELECT * FROM t")); got != "[[1 10 0] [2 20 0] [3 30 31] [4 40 41]]" {
+			t.Errorf("the reader has %s", got)
+		}
+	})
 	play("archive", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "", "--skip delete,truncate,drop")
 		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY LIST (id) (PARTITION p VALUES IN (1), PARTITION q VALUES IN (2)); INSERT t VALUES (1);
@@ -259,4 +279,25 @@ func (r *messageReader) playRandomly(k topics, random *rand.Rand, count int) {
 		}
 	}
 	t.Logf("the messages were %v", r.kinds)
+}
+
+// playRewound seeks back twice, over DDLs whose later rows fit none of the earlier definitions, and over random ones.
+func (r *messageReader) playRewound(k topics, flag string, random *rand.Rand) {
+	s := r.source
+	s.run(`CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT a VALUES (1, 1), (2, 2); CREATE TABLE b (n INT); INSERT b VALUES (3);
+		CREATE TABLE c LIKE a; INSERT c VALUES (4, 4); CREATE TABLE d LIKE a; INSERT d VALUES (5, 5);
+		CREATE TABLE p (id INT PRIMARY KEY) PARTITION BY LIST (id) (PARTITION x VALUES IN (1), PARTITION y VALUES IN (2)); INSERT p VALUES (1)`)
+	if flag == "" { // A change that comes again would be a second row.
+		s.run("ALTER TABLE b MODIFY n INT NOT NULL, ADD UNIQUE (n)")
+	}
+	before := s.landed()
+	s.run(`ALTER TABLE a ADD UNIQUE once (n); ALTER TABLE a DROP INDEX once; INSERT a VALUES (3, 1); ALTER TABLE b ADD m INT; INSERT b VALUES (6, 6);
+		INSERT c VALUES (7, 7); DROP TABLE c; RENAME TABLE a TO e, d TO a, e TO d; CREATE TABLE f LIKE a; INSERT f VALUES (8, 8); ALTER TABLE f DROP n;
+		INSERT p VALUES (2); ALTER TABLE p DROP PARTITION y; ALTER TABLE p ADD PARTITION (PARTITION z VALUES IN (3)); INSERT p VALUES (3)`)
+	r.playRandomly(k, random, *ddls/12)
+	for range 2 {
+		k.expect(r.t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d %s", s.database, before, flag))
+		s.run("INSERT anchor SELECT COUNT(*) FROM anchor")
+		r.mustEqual(k)
+	}
 }

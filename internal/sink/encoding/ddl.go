@@ -26,6 +26,8 @@ type DDL struct {
 	CommitTS      uint64
 	// Number counts a commit's statements, and so keeps compaction from taking one for another.
 	Number int
+	// Round counts the times that readers have been taken back, after which they must run a commit's statements again.
+	Round int
 }
 
 func (d DDL) table() *fairfeedv1.Table {
@@ -35,7 +37,12 @@ func (d DDL) table() *fairfeedv1.Table {
 	return d.After
 }
 
-func (d DDL) id() string { return fmt.Sprint(d.CommitTS, "/", d.Number) }
+func (d DDL) id() string {
+	if d.Round == 0 {
+		return fmt.Sprint(d.CommitTS, "/", d.Number)
+	}
+	return fmt.Sprint(d.CommitTS, "/", d.Number, "/", d.Round)
+}
 
 func (c canal) DDL(d DDL, nowMillis int64) (key, value []byte, everywhere bool) {
 	value = fmt.Appendf(nil, `{"id":0,"database":%s,"table":%s,"pkNames":null,"isDdl":true,"type":"%s","es":`, quoted(d.table().Database), quoted(d.table().Name), d.Kind)

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -24,9 +23,14 @@ import (
 
 // told is a table as readers have it.
 type told struct {
-	// Table is a fairfeed.v1.Table without its partitions, and TS where the stream was.
+	// Table is a fairfeed.v1.Table without its partitions, or nil if a message has taken the name away. TS is where the stream was.
 	Table []byte `json:"table"`
 	TS    uint64 `json:"ts,string"`
+	// AlteredTS is that of the last schema change which readers have had of it, or 0.
+	AlteredTS uint64 `json:"altered_ts,omitempty,string"`
+	// Ahead says that the stream has since gone back to before TS. Round counts the times that it had gone back.
+	Ahead bool `json:"ahead,omitempty"`
+	Round int  `json:"round,omitempty"`
 	// Partitioned is false for a table that has partitions only at the source, since readers keep rows that fit none.
 	Partitioned bool `json:"partitioned,omitempty"`
 }
@@ -50,10 +54,12 @@ func unpartitioned(table *fairfeedv1.Table) *fairfeedv1.Table {
 	return table
 }
 
+func (t *told) isBefore(ts uint64) bool { return t.Ahead || t.TS < ts }
+
 // toldBefore returns the table that readers had under a name before ts, or nil. A schema change that comes again has the same messages.
 func (w *tableWriter) toldBefore(name addressed.Name, ts uint64) *fairfeedv1.Table {
 	t, table := w.register.spreads[name].Told, new(fairfeedv1.Table)
-	if t == nil || t.TS >= ts || proto.Unmarshal(t.Table, table) != nil {
+	if t == nil || t.Table == nil || !t.isBefore(ts) || proto.Unmarshal(t.Table, table) != nil {
 		return nil
 	}
 	return table
@@ -79,14 +85,14 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 			}
 		}
 		former := w.register.spreads[nameOf(c.Before)].Told
-		switch merged := w.part.Skips.Any() && former != nil && !former.Partitioned && c.Before.Partitioning != nil && former.TS < w.tables.TS; {
+		switch merged := w.part.Skips.Any() && former != nil && !former.Partitioned && c.Before.Partitioning != nil && former.isBefore(w.tables.TS); {
 		case c.Before == nil && kept:
 			c.Before = w.toldBefore(nameOf(c.After), w.tables.TS)
 			if c.Before == nil {
 				break
 			}
 			if matchColumns(c.Before, c.After); !hasColumnsOf(c.After, c.Before) {
-				all, c.Before = append(all, setAside(c.Before, w.tables.TS)), nil
+				all, c.Before = append(all, w.setAside(c.Before, w.tables.TS)), nil
 			} else {
 				if t := w.register.spreads[nameOf(c.After)].Told; t.Partitioned { // Its rows need not fit the new partitions.
 					c.Before.Partitioning = &fairfeedv1.Partitioning{Method: fairfeedv1.Partitioning_KEY}
@@ -105,9 +111,6 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 			c.After.Partitioning = nil
 		}
 		all = append(all, c)
-	}
-	if !w.part.Skips.Any() {
-		return all, nil
 	}
 	return append(w.makeRoom(all, w.tables.TS), all...), nil
 }
@@ -129,21 +132,27 @@ func matchColumns(before, after *fairfeedv1.Table) {
 }
 
 // setAside renames a table that only readers still have. One table may be set aside at several times.
-func setAside(table *fairfeedv1.Table, at uint64) *fairfeedv1.TableChange {
+func (w *tableWriter) setAside(table *fairfeedv1.Table, at uint64) *fairfeedv1.TableChange {
 	aside := proto.CloneOf(table)
-	aside.Name = fmt.Sprint("_fairfeed_kept_", table.Id, "_", at)
+	if aside.Name = fmt.Sprint("_fairfeed_kept_", table.Id, "_", at); w.round > 0 {
+		aside.Name += fmt.Sprint("_", w.round)
+	}
 	return &fairfeedv1.TableChange{Before: table, After: aside}
 }
 
-// makeRoom renames the tables that only readers still have, if others are to take their names.
+// makeRoom takes away the tables that only readers still have, if others are to take their names. An archive's are only renamed.
 func (w *tableWriter) makeRoom(changes []*fairfeedv1.TableChange, ts uint64) (asides []*fairfeedv1.TableChange) {
 	freed := map[addressed.Name]bool{}
 	for _, c := range changes {
 		freed[nameOf(c.Before)] = true
 	}
 	for _, c := range changes {
-		if stays := w.toldBefore(nameOf(c.After), ts); c.Before != nil && stays != nil && !freed[nameOf(stays)] {
-			asides = append(asides, setAside(stays, ts))
+		switch stays := w.toldBefore(nameOf(c.After), ts); {
+		case stays == nil || freed[nameOf(stays)]:
+		case w.part.Skips.Any():
+			asides = append(asides, w.setAside(stays, ts))
+		default:
+			asides = append(asides, &fairfeedv1.TableChange{Before: stays})
 		}
 	}
 	return asides
@@ -151,42 +160,28 @@ func (w *tableWriter) makeRoom(changes []*fairfeedv1.TableChange, ts uint64) (as
 
 // announceList tells readers of the names and columns that differ from what they were told. A table that is new to them has no message.
 func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
-	if !w.ddl || len(w.lost) > 0 {
+	differing, remade := w.findDiffering(listed)
+	if len(differing) == 0 || len(w.lost) > 0 {
 		return nil
-	}
-	var differing []*fairfeedv1.Table
-	for _, table := range listed {
-		if t := w.register.spreads[nameOf(table)].Told; t == nil || !bytes.Equal(t.Table, encodeTold(table)) {
-			differing = append(differing, table)
-		}
-	}
-	if len(differing) == 0 {
-		return nil
-	}
-	byID, moving := map[int64]addressed.Name{}, map[addressed.Name]bool{}
-	for name := range w.register.spreads {
-		if table := w.toldBefore(name, ^uint64(0)); table != nil {
-			byID[table.Id] = name
-		}
-	}
-	for _, table := range differing {
-		moving[byID[table.Id]] = true
 	}
 	var changes []*fairfeedv1.TableChange
+	names := w.toldNames(differing)
 	for _, table := range differing {
-		name, sameTable := byID[table.Id]
-		if !sameTable && !moving[nameOf(table)] {
-			name = nameOf(table)
-		}
-		switch before := w.toldBefore(name, w.tables.TS+1); {
-		case w.register.spreads[name].Told == nil:
+		name := names[table.Id]
+		switch t, before := w.register.spreads[name].Told, w.toldBefore(name, w.tables.TS+1); {
+		case remade[table.Id]:
+			if changes = append(changes, &fairfeedv1.TableChange{After: table}); before != nil {
+				changes = append(changes, &fairfeedv1.TableChange{Before: before})
+			}
+		case t == nil || t.Table == nil && t.isBefore(w.tables.TS+1):
 			changes = append(changes, &fairfeedv1.TableChange{Before: table, After: table})
 		case before != nil: // Otherwise the stream is about to pass that schema change again.
+			sameTable := before.Id == table.Id
 			matchColumns(before, table)
 			// An archive gives up values only for a DROP COLUMN of their own table.
 			withheld := w.part.Scope().Changed.Overlaps(row.Range(schema.PhysicalIDs(table)[0]))
 			if w.part.Skips.Any() && (withheld || !sameTable) && !hasColumnsOf(table, before) {
-				changes = append(changes, setAside(before, w.notice.Epoch), &fairfeedv1.TableChange{After: table})
+				changes = append(changes, w.setAside(before, w.notice.Epoch), &fairfeedv1.TableChange{After: table})
 				continue
 			}
 			if !w.register.spreads[name].Told.Partitioned {
@@ -196,8 +191,7 @@ func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
 			changes = append(changes, &fairfeedv1.TableChange{Before: before, After: table})
 		}
 	}
-	// A schema change, or a list of another epoch, may have had the same timestamp.
-	return w.announce(append(w.makeRoom(changes, w.tables.TS+1), changes...), int(w.notice.Epoch))
+	return w.announce(append(w.makeRoom(changes, w.tables.TS+1), changes...), true)
 }
 
 func hasColumnsOf(table, other *fairfeedv1.Table) bool {
@@ -206,10 +200,14 @@ func hasColumnsOf(table, other *fairfeedv1.Table) bool {
 	})
 }
 
-// announce sends the messages of some changes, numbered from first, and stores what readers then have.
-func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, first int) error {
+// announce sends the messages of a schema change or a list, and stores what readers then have.
+func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, ofList bool) error {
 	if !w.ddl {
 		return nil
+	}
+	first := 0
+	if ofList { // A schema change, or a list of another epoch, may have had the same timestamp.
+		first = int(w.notice.Epoch)
 	}
 	local := make([]*fairfeedv1.TableChange, len(changes))
 	for i, c := range changes {
@@ -220,15 +218,21 @@ func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, first int) err
 	if err := w.addDDLs(mysql.Statements(local), first); err != nil {
 		return err
 	}
+	tell := func(c *fairfeedv1.TableChange) *told {
+		t := &told{TS: w.tables.TS, AlteredTS: w.tables.TS, Round: w.round}
+		if former := w.register.spreads[nameOf(c.Before)].Told; ofList {
+			t.AlteredTS = min(cmp.Or(former, new(told)).AlteredTS, t.TS)
+		}
+		return t
+	}
 	next := map[addressed.Name]*told{}
 	for _, c := range changes {
-		next[nameOf(c.Before)] = nil
+		next[nameOf(c.Before)] = tell(c)
 	}
 	for _, c := range changes {
-		if c.After == nil {
-			continue
+		if t := tell(c); c.After != nil {
+			t.Table, t.Partitioned, next[nameOf(c.After)] = encodeTold(c.After), c.After.Partitioning != nil, t
 		}
-		next[nameOf(c.After)] = &told{Table: encodeTold(c.After), TS: w.tables.TS, Partitioned: c.After.Partitioning != nil}
 	}
 	for name, t := range next {
 		if s, known := w.register.spreads[name]; known {
@@ -243,7 +247,7 @@ func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, first int) err
 func (w *tableWriter) addDDLs(statements []encoding.DDL, first int) error {
 	var topic *description
 	for _, ddl := range statements {
-		ddl.CommitTS, ddl.Number = w.tables.TS, first+ddl.Number
+		ddl.CommitTS, ddl.Number, ddl.Round = w.tables.TS, first+ddl.Number, w.round
 		// A name that only breaks a cycle of renames has no topic.
 		if named := w.topics[w.topicOf(cmp.Or(ddl.Before, ddl.After))]; named != nil {
 			topic = named

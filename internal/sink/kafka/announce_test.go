@@ -1,35 +1,28 @@
 package kafka
 
 import (
-	"fmt"
-	"slices"
-	"strings"
+	"bytes"
+	"errors"
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
-	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
-	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
 func TestASeekBackTakesReadersBackOverARename(t *testing.T) {
 	f, before := newFixture(t), newDefinition(5, "t")
-	w := f.openTables("all?ddl=true")
-	rename := []*fairfeedv1.TableChange{{Before: before, After: newDefinition(5, "u")}}
-	must(t, w.list(before), w.Define(destination.Schema{TS: 9, Lead: true, Changes: rename}))
-	w = f.openTables("all?ddl=true", func(part *destination.Part) {
-		part.Generation++
-		sinktest.Owe(part, func() keys.Set { return keys.Set{row.Range(5)} })
-	})
-	w.Begin(9)
-	must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")))
-	var wrong error
-	if got := f.messages("all"); slices.Equal(got, []string{"RENAME u =", "INSERT t 1=a"}) {
-		wrong = fmt.Errorf("a row comes for a table that readers no longer have: %s", strings.Join(got, ", "))
-	} else {
-		t.Log(got)
+	rename := destination.Schema{TS: 9, Lead: true, Changes: []*fairfeedv1.TableChange{{Before: before, After: newDefinition(5, "u")}}}
+	w := f.openTables("orders?ddl=true&readers=events")
+	must(t, w.list(before), w.Define(rename))
+	restarted := f.openTables("orders?ddl=true&readers=events")
+	must(t, restarted.Define(destination.Schema{TS: 8, Lead: true, Listed: []*fairfeedv1.Table{before}}), restarted.Define(rename))
+	if err := f.openTables("orders?ddl=true&readers=events").list(before); !errors.Is(err, destination.ErrChanged) {
+		t.Errorf("with no rows to come, the list ended with %v", err)
 	}
-	testtool.KnownIssue(t, "seek-back-does-not-undo-ddl", wrong)
+	sought := f.openTables("orders?ddl=true&readers=events", owing(5))
+	must(t, sought.list(before), sought.deliver(edit(5, 1, "", "1=a")), sought.Define(rename))
+	f.expectMessages("orders", "RENAME u =", "RENAME u =", "ERASE u =", "CREATE t =", "INSERT t 1=a", "RENAME u =")
+	if records := f.records(); !bytes.Equal(records[0].Key, records[1].Key) || bytes.Equal(records[0].Key, records[5].Key) {
+		t.Errorf("the rename has the key %s, then %s after a restart, and %s after a seek", records[0].Key, records[1].Key, records[5].Key)
+	}
 }

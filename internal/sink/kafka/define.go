@@ -64,7 +64,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			return err
 		}
 		if s.Listed != nil {
-			if err := w.matchList(step); err != nil {
+			if err := w.matchList(step, s.Listed); err != nil {
 				return err
 			}
 			return w.announceList(s.Listed)
@@ -92,7 +92,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		if err := w.enter(defined); err != nil {
 			return err
 		}
-		return w.announce(told, 0)
+		return w.announce(told, false)
 	})
 }
 
@@ -151,7 +151,7 @@ func (w *tableWriter) checkWritable(ids []int64) error {
 }
 
 // matchList makes the topics match the tables with which a stream begins, whatever has happened since the register was written.
-func (w *tableWriter) matchList(step addressed.Step) error {
+func (w *tableWriter) matchList(step addressed.Step, listed []*fairfeedv1.Table) error {
 	if err := w.checkSkips(); err != nil {
 		return err
 	}
@@ -164,12 +164,20 @@ func (w *tableWriter) matchList(step addressed.Step) error {
 	if err := w.settleUnseen(); err != nil {
 		return err
 	}
-	ids, vacated := step.Defined, w.tables.Vacated(step, w.register.tables)
+	if err := w.noteRewind(); err != nil {
+		return err
+	}
+	ids, vacated, remade := step.Defined, w.tables.Vacated(step, w.register.tables), w.remadeIDs(listed)
+	// The deletes of a table's rows must come while readers have its columns.
+	vacated = slices.Compact(slices.Sorted(slices.Values(append(vacated, w.entered(remade)...))))
 	owed := w.part.Scope().Owed
 	if err := w.checkSeen(append(addressed.Within(ids, owed), vacated...)); err != nil {
 		return err
 	}
-	if err := w.owe(append(w.tables.Refills(vacated, w.register.tables), w.findUnfilled(ids)...)); err != nil {
+	if !w.eventsOnly {
+		remade = slices.Concat(remade, w.tables.Refills(vacated, w.register.tables), w.findUnfilled(ids))
+	}
+	if err := w.secure(remade); err != nil {
 		return err
 	}
 	if err := w.checkWritable(w.losingRows(ids, vacated, owed)); err != nil {
@@ -192,6 +200,11 @@ func (w *tableWriter) matchList(step addressed.Step) error {
 		return err
 	}
 	return w.noteAllSeen()
+}
+
+// entered returns those of some ids that the register has.
+func (w *tableWriter) entered(ids []int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id int64) bool { return w.register.tables[id].Topic == "" })
 }
 
 // follow finds the topics that the leading part has entered. One that has gone since matters only if a row comes for it.
@@ -247,7 +260,7 @@ func (w *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64
 		if err := w.replaceLost(w.part.Scope().Territory.Bounds().Subtract(bounds)); err != nil {
 			return err
 		}
-		ids := slices.DeleteFunc(w.tables.Within(bounds), func(id int64) bool { return w.register.tables[id].Topic == "" })
+		ids := w.entered(w.tables.Within(bounds))
 		if w.part.Skips.Any() {
 			return w.clearLeftOut(ids, cleared, beforeTS)
 		}

@@ -10,11 +10,16 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
-// owe makes sure that the rows of some ids will come, and that no part writes any before this one has acknowledged a position.
+// owe is secure, unless the readers keep no copy.
 func (w *tableWriter) owe(ids []int64) error {
 	if w.eventsOnly {
 		return nil
 	}
+	return w.secure(ids)
+}
+
+// secure makes sure that the rows of some ids will come, and that no part writes any before this one has acknowledged a position.
+func (w *tableWriter) secure(ids []int64) error {
 	w.deadline.Stop() // A slow etcd is no fault of the brokers.
 	defer w.deadline.Reset(w.timeout)
 	return w.part.Secure(w.ctx, row.Ranges(ids))

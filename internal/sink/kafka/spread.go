@@ -36,7 +36,7 @@ type spread struct {
 	Everywhere bool `json:"everywhere,omitempty"`
 	// Mixed says that a sink of events has hashed the name's records in several ways. For copies that is as bad as Everywhere.
 	Mixed bool `json:"mixed,omitempty"`
-	// Told is nil unless the sink sends DDL messages, and its readers have a table of that name.
+	// Told is nil unless the sink sends DDL messages, and its readers have had a table of that name.
 	Told *told `json:"told,omitempty"`
 }
 

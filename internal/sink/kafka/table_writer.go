@@ -29,6 +29,8 @@ type tableWriter struct {
 	// pages has the keys of this part's pages of ends.
 	pages  []string
 	tables addressed.Tables[*table, tableEntry]
+	// round is the highest of what readers were told.
+	round int
 	// lost has the ids whose topics have gone with their rows.
 	lost []int64
 	// unscanned has the keys whose rows do not come, if the tables are those with which a stream began.

@@ -1,0 +1,102 @@
+package kafka
+
+import (
+	"bytes"
+	"slices"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+)
+
+// A seek, an import or a successor can take the stream back to before what readers of DDL messages were told. Their rows need not fit the
+// earlier definitions, nor those on the way. So a table whose schema changes are to come again is dropped, created as it was, and sent again.
+// An archive's is only altered. The messages that follow have new keys, since readers skip those that they have run.
+
+// noteRewind marks what readers were told beyond a list. A restart repeats at most the very next schema change, and no row before that.
+func (w *tableWriter) noteRewind() error {
+	repeated := w.tables.TS
+	if len(w.part.Scope().Owed) == 0 {
+		repeated++
+	}
+	rewound := false
+	for _, s := range w.register.spreads {
+		if s.Told != nil {
+			w.round, rewound = max(w.round, s.Told.Round), rewound || !s.Told.Ahead && s.Told.TS > repeated
+		}
+	}
+	if !w.ddl || !rewound {
+		return nil
+	}
+	w.round++
+	// The earliest are marked first, so that the next writer still finds the rewind if this one commits only some.
+	for _, isLater := range []bool{false, true} {
+		for name, s := range w.register.spreads {
+			if s.Told != nil && s.Told.TS > w.tables.TS && s.Told.TS > repeated == isLater {
+				s.Told.Ahead, s.Told.Round = true, w.round
+				w.putSpread(name, s)
+			}
+		}
+	}
+	return w.commit()
+}
+
+// toldNames returns the name under which readers have each of some tables, whether by its id or as its namesake.
+func (w *tableWriter) toldNames(tables []*fairfeedv1.Table) map[int64]addressed.Name {
+	if len(tables) == 0 {
+		return nil
+	}
+	names, moving := map[int64]addressed.Name{}, map[addressed.Name]bool{}
+	for name := range w.register.spreads {
+		if table := w.toldBefore(name, ^uint64(0)); table != nil {
+			names[table.Id] = name
+		}
+	}
+	for _, table := range tables {
+		if w.toldBefore(nameOf(table), ^uint64(0)).GetId() == table.Id {
+			names[table.Id] = nameOf(table)
+		}
+		moving[names[table.Id]] = true
+	}
+	for _, table := range tables {
+		if _, found := names[table.Id]; !found && !moving[nameOf(table)] {
+			names[table.Id] = nameOf(table)
+		}
+	}
+	return names
+}
+
+// findDiffering returns the listed tables that readers do not have as they are, and those of them that must be made anew.
+func (w *tableWriter) findDiffering(listed []*fairfeedv1.Table) (differing []*fairfeedv1.Table, remade map[int64]bool) {
+	if !w.ddl {
+		return nil, nil
+	}
+	isUndone := func(name addressed.Name, table *fairfeedv1.Table) bool {
+		t := w.register.spreads[name].Told
+		return t != nil && t.Ahead && (t.AlteredTS > w.tables.TS || t.TS > w.tables.TS && !bytes.Equal(t.Table, encodeTold(table)))
+	}
+	differing = slices.DeleteFunc(slices.Clone(listed), func(table *fairfeedv1.Table) bool {
+		t := w.register.spreads[nameOf(table)].Told
+		return t != nil && bytes.Equal(t.Table, encodeTold(table)) && !isUndone(nameOf(table), table)
+	})
+	names, remade := w.toldNames(differing), map[int64]bool{}
+	for _, table := range differing {
+		name := names[table.Id]
+		isKept := w.part.Skips.Any() && w.toldBefore(name, ^uint64(0)) != nil
+		if !isKept && (isUndone(name, table) || isUndone(nameOf(table), table)) {
+			remade[table.Id] = true
+		}
+	}
+	return differing, remade
+}
+
+// remadeIDs returns the physical ids of the tables that a list makes anew.
+func (w *tableWriter) remadeIDs(listed []*fairfeedv1.Table) (ids []int64) {
+	differing, remade := w.findDiffering(listed)
+	for _, table := range differing {
+		if remade[table.Id] {
+			ids = append(ids, schema.PhysicalIDs(table)...)
+		}
+	}
+	return ids
+}
