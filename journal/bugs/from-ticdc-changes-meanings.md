@@ -15,7 +15,7 @@
 | The checkpoint | TiCDC's stands at a DDL that it has yet to run, which was skipped | The subscription starts one below, where TiCDC's own GC hold is |
 | Events or copies | `readers=events` and rounded numbers, unasked | `--readers` must say. `--start-ts` can only continue events, so it counts as that choice |
 
-**Cost.** A test of this fix showed the other side: if the DDL at the checkpoint *has* run, a replica now stops at it, where it used to go on. The checkpoint is the same in both cases, and a stop is better than a skipped `TRUNCATE`. A note gives the remedy.
+**Cost.** A replica then [stopped at a DDL that *had* run](checkpoint-at-a-ddl-that-has-run.md).
 
 **Not followed.** TiCDC hashes a `columns` dispatcher's names as the file spells them, and Debezium's `TIMESTAMP` in its own zone. Changefeeds from before 6.5.6 are case-sensitive with no line that says so.
 

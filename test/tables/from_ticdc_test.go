@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +15,9 @@ import (
 	"testing"
 
 	driver "github.com/go-sql-driver/mysql"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/fairfeed/fairfeed/client"
 	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
@@ -88,6 +91,64 @@ func TestFiveChangefeedsMoveOverWithNoGap(t *testing.T) {
 	}
 	expect("Avro", firstOfEach(inAvro), "[1 u 3/2 <nil> 2 deleted 3 c 7/2 USD]")
 	expect("its schemas", registry.Versions("tidb_shop_orders-value"), "2")
+}
+
+func TestAReplicaGoesOnFromACheckpointAtADDLWhetherOrNotThatHasRun(t *testing.T) {
+	t.Parallel()
+	const tables = `CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b INT, UNIQUE once (b)); INSERT t VALUES (1, 10, 11); CREATE TABLE u LIKE t; INSERT u VALUES (2, 20, 21);
+		CREATE TABLE p (id INT PRIMARY KEY) PARTITION BY LIST (id) (PARTITION x VALUES IN (1), PARTITION y VALUES IN (2)); INSERT p VALUES (1), (2);`
+	f, target := startLab(t).addFront(t), startDatabase(t, mySQL)
+	var playing errgroup.Group
+	playing.SetLimit(4) // The pullers have room for only so many replicas.
+	play := func(name string, test func(*testing.T)) {
+		playing.Go(func() error {
+			t.Run(name, test)
+			return nil
+		})
+	}
+	for i, step := range [][2]string{
+		{"ALTER TABLE t ADD c INT DEFAULT 5", "INSERT t VALUES (3, 30, 31, 32)"},
+		{"ALTER TABLE t DROP a", "INSERT t VALUES (3, 31)"},
+		{"ALTER TABLE t RENAME COLUMN a TO c", "UPDATE t SET c = 12"},
+		{"ALTER TABLE t MODIFY a VARCHAR(9)", "INSERT t VALUES (3, 'x', 31)"},
+		{"ALTER TABLE t ADD UNIQUE more (a), ADD INDEX plain (a, b)", "UPDATE t SET a = 12"},
+		{"ALTER TABLE t DROP INDEX once", "INSERT t VALUES (3, 30, 11)"},
+		{"RENAME TABLE t TO old, u TO t", "INSERT t VALUES (3, 30, 31)"},
+		{"RENAME TABLE t TO v, u TO t, v TO u", "INSERT t VALUES (3, 30, 31)"},
+		{"TRUNCATE t", "INSERT t VALUES (3, 30, 31)"},
+		{"DROP TABLE t", "DELETE FROM u"},
+		{"CREATE TABLE v LIKE t", "INSERT v VALUES (3, 30, 31)"},
+		{"ALTER TABLE p DROP PARTITION x", "DELETE FROM p"},
+	} {
+		for _, hasRun := range []bool{false, true} {
+			play(fmt.Sprint(step[0], " ", hasRun), func(t *testing.T) {
+				name := fmt.Sprint("at_", i, "_", hasRun)
+				s := f.createDatabase(t, name)
+				r := f.newReplica(s, target, name)
+				s.run(tables)
+				r.run(fmt.Sprintf("CREATE DATABASE %s; USE %[1]s;", name) + tables)
+				f.expect(t, fmt.Sprintf("fairfeed subscription create probe_%s --table '%[1]s.*' --start-ts %d", name, s.landed()))
+				if s.run(step[0] + ";" + step[1]); hasRun {
+					r.run(step[0] + ";" + step[1])
+				}
+				r.create(target.uri(target.address, "adopt=true"), fmt.Sprint("--start-ts ", f.firstSchemaChange(t, "probe_"+name)-1)).mustEqual()
+			})
+		}
+	}
+	check(t, playing.Wait())
+}
+
+// firstSchemaChange returns the timestamp of a subscription's.
+func (f *front) firstSchemaChange(t *testing.T, name string) uint64 {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	stream := must(f.api.Subscribe(ctx, name, client.Options{}))
+	defer stream.Close()
+	for {
+		if event := must(stream.Next(ctx)); event.Kind == client.SchemaChange {
+			return event.TS
+		}
+	}
 }
 
 // firstOfEach leaves out the repeats that a sink may send.

@@ -51,7 +51,7 @@ func Translate(changefeed Changefeed) (_ *fairfeedv1.SubscriptionSpec, notes []s
 	t := &translation{Changefeed: changefeed, settings: map[string]string{}}
 	t.spec = &fairfeedv1.SubscriptionSpec{Name: t.Name, Start: fairfeedv1.SubscriptionSpec_TIMESTAMP}
 	if t.CheckpointTS != 0 {
-		t.spec.StartTs = t.CheckpointTS - 1 // TiCDC's checkpoint stands at a DDL that it has yet to run, and its GC hold is one lower.
+		t.spec.StartTs = t.CheckpointTS - 1 // TiCDC's checkpoint may stand at a DDL that it has yet to run, and its GC hold is one lower.
 	} else {
 		t.spec.Start = fairfeedv1.SubscriptionSpec_ROLLING
 		t.note("With no --start-ts, every existing row is sent. To go on where the changefeed is, pause it and give its checkpoint.")
