@@ -53,7 +53,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka
 
-- [An update of a hashed column is a delete and an insert in two partitions](hashed-column-update-spans-partitions.md)
 - [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md)
 
 ### PostgreSQL, files and their readers
@@ -521,6 +520,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [An update of a hashed column could lose a row from a copy of all partitions](hashed-column-update-spans-partitions.md)
 - [A seek back did not take readers of DDL messages back over a DDL](seek-back-does-not-undo-ddl.md)
 - [A loss of records went unnoticed in partitions that were written long ago](older-partitions-go-back-unnoticed.md)
 - [A running part of a Kafka sink could hide the loss of another's records](running-part-hides-lost-records.md)
@@ -1020,6 +1020,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Replicas
 
+- [A replica from TiCDC stopped at a checkpoint whose DDL had run](checkpoint-at-a-ddl-that-has-run.md)
 - [DDLs that a replica took as one stopped it](merged-ddls-stop-a-replica.md)
 - [A replica that became an archive never got its watermark back](new-archive-keeps-audit-findings.md)
 - [An archive stopped at a kept row's prefix, or at an adopted unique key](archive-stops-at-a-prefix-key.md)

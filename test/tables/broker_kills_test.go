@@ -38,7 +38,7 @@ func TestTopicsEqualTheSourceAtEachWatermarkThroughKills(t *testing.T) {
 	s.run("CREATE TABLE a (id INT PRIMARY KEY, n INT)")
 	puller, registry := k.serve(t, "none", t.TempDir()), kafkaserver.StartRegistry(t, "")
 	protocols := map[string]string{
-		"canal-json": "canal-json", "debezium": "debezium", "avro": "avro&schema-registry=" + registry.URL, "by-column": "canal-json&partition=columns&columns=n",
+		"canal-json": "canal-json", "debezium": "debezium", "avro": "avro&schema-registry=" + registry.URL, "by-column": "canal-json&partition=columns&columns=n&readers=partitions",
 	}
 	for name, protocol := range protocols {
 		k.create(s, name, "a?watermarks=true&protocol="+protocol)

@@ -138,22 +138,32 @@ func (r *trial) playCrowds() {
 func TestAReceiverHearsOfRoutesThoughThePositionStandsStill(t *testing.T) {
 	t.Parallel()
 	testtool.Find(t, "mysqld")
-	f, h := startLab(t).addFront(t), newTableHook(t)
-	c := refillCase{topics{front: f}, f.createDatabase(t, "rerouted")}
-	c.run("CREATE TABLE a (id INT PRIMARY KEY); INSERT a VALUES (1)")
-	h.stalled[0].Store(true)
-	c.ask("create", fmt.Sprintf("--table '%s.*' --sink '%s'", c.database, h.url))
-	await(t, "the receiver has the list", func() bool {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		return len(h.tables) > 0
-	})
-	c.ask("update", fmt.Sprintf("--route '%[1]s.a=%[1]s.b'", c.database))
-	h.stalled[0].Store(false)
-	h.awaitWatermark(must(c.store.GetTimestamp(t.Context())))
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if lines, want := h.lines(""), lineOf("b", map[string]string{"id": "1"}); !slices.Equal(lines, []string{want}) {
-		t.Errorf("the receiver has %q, want %q", lines, want)
+	f := startLab(t).addFront(t)
+	for _, name := range []string{"rerouted", "removed"} {
+		t.Run(name, func(t *testing.T) {
+			h, c := newTableHook(t), refillCase{topics{front: f}, f.createDatabase(t, name)}
+			c.run("CREATE TABLE a (id INT PRIMARY KEY); INSERT a VALUES (1)")
+			h.stalled[0].Store(true)
+			c.ask("create", fmt.Sprintf("--table '%s.*' --sink '%s'", c.database, h.url))
+			await(t, "the receiver has the list", func() bool {
+				h.mu.Lock()
+				defer h.mu.Unlock()
+				return len(h.tables) > 0
+			})
+			route := fmt.Sprintf("--route '%[1]s.a=%[1]s.b'", c.database)
+			if name == "removed" {
+				c.ask("update", "--sink ''")
+				route += fmt.Sprintf(" --changes-only --sink '%s'", h.url)
+			}
+			c.ask("update", route)
+			h.stalled[0].Store(false)
+			h.awaitWatermark(must(c.store.GetTimestamp(t.Context())))
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			if lines, want := h.lines(""), lineOf("b", map[string]string{"id": "1"}); !slices.Equal(lines, []string{want}) {
+				t.Errorf("the receiver has %q, want %q", lines, want)
+			}
+			c.ask("delete", "--force")
+		})
 	}
 }

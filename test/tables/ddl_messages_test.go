@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 )
 
 var ddls = flag.Int("ddls", 24, "random ones whose messages a MySQL runs")
+
+// creatingReader spares a broker that has just started many checks at once, each of which has only seconds.
+var creatingReader sync.Mutex
 
 // messageReader is a MySQL that runs a topic's DDL messages and applies its rows.
 type messageReader struct {
@@ -37,7 +41,11 @@ func (k topics) newMessageReader(t *testing.T, target *database, name, params st
 	s := k.createDatabase(t, name)
 	r := &messageReader{session: k.newReplica(s, target, name).session, source: s, ran: map[string]bool{}, kinds: map[string]int{}}
 	r.run(fmt.Sprintf("SET sql_mode = '', time_zone = '+00:00'; CREATE DATABASE %s; USE %[1]s", name))
-	k.create(s, name, "all?ddl=true&watermarks=true&partition-num=1&write-timeout=20s&"+params, flags...)
+	func() {
+		creatingReader.Lock()
+		defer creatingReader.Unlock()
+		k.create(s, name, "all?ddl=true&watermarks=true&partition-num=1&write-timeout=20s&"+params, flags...)
+	}()
 	r.client = must(kgo.NewClient(kgo.SeedBrokers(k.addresses), kgo.ConsumeTopics(name+".all"), kgo.FetchIsolationLevel(kgo.ReadCommitted())))
 	t.Cleanup(r.client.Close)
 	s.run("SET sql_mode = '', time_zone = '+00:00'; CREATE TABLE anchor (id INT PRIMARY KEY)")

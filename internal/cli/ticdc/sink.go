@@ -122,7 +122,6 @@ func (t *translation) translateMySQL(rest string) string {
 	}
 	if t.addTLS(&q, "ssl-"); t.CheckpointTS != 0 {
 		q.add("adopt", "true")
-		t.note("A checkpoint does not say whether a DDL at that very time has run. If the sink stops at one that has, delete it and translate with --start-ts %d.", t.CheckpointTS+1)
 	}
 	if t.take("protocol"); t.Sink.ColumnSelectors != nil {
 		t.refuse("column-selectors: TiCDC applies them only to Kafka, so the replica has every column; if you want them, add columns to the result")
@@ -240,5 +239,8 @@ func (t *translation) addPartition(q *query, where, suffix string, d dispatcher)
 		q.add("columns"+suffix, d.Columns...)
 	default:
 		t.refuse("%s: partition %q: fairfeed keeps each row's changes in order, and so partitions only by table, index-value or columns", where, kind)
+	}
+	if t.Readers == "copies" && (d.Index != "" || d.Columns != nil) {
+		t.note("A sink of copies stops at a table that is partitioned by columns outside its key. docs/kafka.md says when to add readers=partitions.")
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
 
-const byV = "orders?partition=columns&columns=V"
+const byV = "orders?partition=columns&columns=V&readers=partitions"
 
 func (w *tableWriter) alter(before, after *fairfeedv1.Table, overwritten bool) error {
 	c := &fairfeedv1.TableChange{Before: before, After: after, Emptied: overwritten, Snapshot: overwritten, Overwritten: overwritten}
@@ -65,7 +65,7 @@ func TestHashedColumnsAreFollowedThroughDDLs(t *testing.T) {
 	must(t, f.createTopic("orders", 7, nil))
 	w := f.openTables(byV)
 	must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")), w.alter(before, renamed, true), w.deliver(edit(5, 1, "", "1=a")))
-	w = f.openTables("orders?partition=columns&columns=w")
+	w = f.openTables("orders?partition=columns&columns=w&readers=partitions")
 	if must(t, w.list(renamed), w.deliver(edit(5, 1, "", "1=a"))); f.rowsLeft() != 1 {
 		t.Errorf("after a rename the partitions have %d rows", f.rowsLeft())
 	}

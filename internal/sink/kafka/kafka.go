@@ -54,6 +54,8 @@ type kafka struct {
 	watermarks bool
 	// eventsOnly says that no reader keeps a copy of the rows.
 	eventsOnly bool
+	// byPartition says that no reader loses a row that moves to another partition.
+	byPartition bool
 	// broadcasts lets a table whose key was replaced go to every partition.
 	broadcasts      bool
 	maxMessageBytes int
@@ -89,6 +91,7 @@ type kafka struct {
 // Parse reads kafka://HOST:PORT,HOST:PORT/TOPIC.
 func Parse(uri *url.URL, params *destination.Params) (destination.Destination, error) {
 	extension, isAvro := params.Bool("enable-tidb-extension", false), strings.EqualFold(params.Text("protocol"), "avro")
+	readers := params.Choice("readers", "copies", "copies", "partitions", "events")
 	k := &kafka{
 		path:       strings.TrimPrefix(uri.Path, "/"),
 		watermarks: params.Bool("watermarks", extension && !isAvro),
@@ -103,7 +106,8 @@ func Parse(uri *url.URL, params *destination.Params) (destination.Destination, e
 		askedRetention:     params.Duration("delete-retention", 0, mostDeleteRetention),
 		prefix:             cmp.Or(params.Text("name-prefix"), defaultPrefix),
 		maxMessageBytes:    params.Size("max-message-bytes", maxMessageBytes, maxMessageBytes),
-		eventsOnly:         params.Choice("readers", "copies", "copies", "events") == "events",
+		eventsOnly:         readers == "events",
+		byPartition:        readers == "partitions",
 		broadcasts:         params.Choice("replaced-key", "stop", "stop", "broadcast") == "broadcast",
 		clientID:           cmp.Or(params.Text("kafka-client-id"), "fairfeed"),
 		tls:                params.TLS(),

@@ -183,25 +183,25 @@ func TestTopicsThatWouldShareASubjectAreToldApart(t *testing.T) {
 	}
 }
 
-func TestAReaderOfAllPartitionsKeepsARowWhoseHashedColumnChanges(t *testing.T) {
-	f := newFixture(t)
-	must(t, f.createTopic("orders", 7, nil))
-	w := f.openTables(byV)
-	must(t, w.list(newDefinition(5, "orders")))
-	for id := range 20 {
-		must(t, w.deliver(edit(5, id, "", fmt.Sprint(id, "=a"))), w.deliver(edit(5, id, fmt.Sprint(id, "=a"), fmt.Sprint(id, "=b", id))))
-	}
-	var lost error
-	last := map[string]string{}
-	for _, record := range f.records() {
-		last[fmt.Sprint(record.Partition, " ", string(record.Key))] = readHeaders(record).op
-	}
-	for place, op := range last {
-		if op == deleteOp {
-			lost = fmt.Errorf("a row that the table has ends as a delete in partition %s, which a reader may take last", place)
-		}
-	}
-	testtool.KnownIssue(t, "hashed-column-update-spans-partitions", lost)
+func TestRowsMoveBetweenPartitionsOnlyForReadersThatCanFollow(t *testing.T) {
+	const moving, remedy = "orders?partition=columns&columns=v", "readers=partitions"
+	f, table := newFixture(t), newDefinition(5, "orders")
+	must(t, f.createTopic("orders", 7, nil), f.createTopic("keyed", 7, nil), f.createTopic("events", 7, nil))
+	must(t, f.openTables("keyed?partition=columns&columns=id").list(table), f.openTables("single?partition=columns&columns=v").list(table))
+	must(t, f.openTables("events?partition=columns&columns=v&readers=events").list(table))
+	sinktest.Stops(t, f.openTables("events?partition=columns&columns=v", owing(5)).list(table), remedy)
+
+	sinktest.Stops(t, f.openTables(moving).list(table), remedy)
+	w := f.openTables(moving + "&" + remedy)
+	must(t, w.list(table), w.deliver(edit(5, 1, "", "1=a")))
+	sinktest.Stops(t, f.openTables(moving).list(table), remedy)
+
+	w = f.openTables(moving + "&" + remedy)
+	must(t, w.list(table))
+	released := w.register.spreads[nameOf(table)]
+	released.Checked = false
+	w.putSpread(nameOf(table), released)
+	must(t, w.commit(), f.openTables(moving).list(table))
 }
 
 func TestAClearGoesOnFromAnEmptyDisk(t *testing.T) {

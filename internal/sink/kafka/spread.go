@@ -36,6 +36,8 @@ type spread struct {
 	Everywhere bool `json:"everywhere,omitempty"`
 	// Mixed says that a sink of events has hashed the name's records in several ways. For copies that is as bad as Everywhere.
 	Mixed bool `json:"mixed,omitempty"`
+	// Checked is false if an earlier release began it. That let rows move between partitions unasked, and its manual told readers what to do.
+	Checked bool `json:"checked,omitempty"`
 	// Told is nil unless the sink sends DDL messages, and its readers have had a table of that name.
 	Told *told `json:"told,omitempty"`
 }
@@ -56,7 +58,7 @@ func newSpread(t *table, topicID string) spread {
 		first.Indexes, key.Parts = []*fairfeedv1.Index{key}, append(key.Parts, &fairfeedv1.Index_Part{Column: c.Name})
 	}
 	encoded, _ := proto.Marshal(first) // It has been received, so its text is valid.
-	return spread{TopicID: topicID, First: encoded, Address: t.Address}.naming(t, t.hashed)
+	return spread{TopicID: topicID, First: encoded, Address: t.Address, Checked: true}.naming(t, t.hashed)
 }
 
 func (s spread) naming(t *table, places []int) spread {
@@ -131,11 +133,28 @@ func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 		next = newSpread(t, topic.ID)
 	}
 	next.Told, next.Mixed, next.Everywhere = former.Told, mixed && w.eventsOnly, mixed && !w.eventsOnly
+	if next.Checked = next.Checked || topic.EventsBy != 0; next.Checked && !next.Everywhere && topic.Partitions > 1 {
+		if err := w.checkRowsStay(t, next); err != nil {
+			return next, err
+		}
+	}
 	// An earlier release stored Everywhere for events too, and nobody had asked for it.
 	if former.Everywhere && topic.EventsBy == 0 {
 		return next, nil
 	}
 	return next, w.checkSpread(t.FullName(), next, topic)
+}
+
+// checkRowsStay fails if one key's records may fall into several partitions. No records could then suit every reader:
+// a row's former partition must end with its delete, and a reader of all partitions may take that one last.
+func (w *tableWriter) checkRowsStay(t *table, s spread) error {
+	_, places, _ := s.find(t)
+	if w.eventsOnly || w.byPartition || !slices.ContainsFunc(places, func(place int) bool { return !slices.Contains(t.KeyColumns, place) }) {
+		return nil
+	}
+	return destination.Permanentf("the URI partitions table %q.%q by columns outside its key, so a row can move to another partition, and a reader with one copy "+
+		"of all partitions could apply its delete last. Add readers=partitions to the URI if each reader keeps a copy for each partition, or lets the higher "+
+		"commit_ts win, or readers=events if none keeps a copy. Otherwise partition it by its key, in new topics if it has records", t.Database, t.Name)
 }
 
 // checkHashed fails if t lacks a column by which it is to be partitioned, under that name or a former one.
@@ -200,7 +219,7 @@ func (w *tableWriter) enterSpread(t *table, entered bool) error {
 	former := w.presentSpread(t, entered)
 	next, err := w.nextSpread(former, t)
 	same := next.By.equal(former.By) && next.TableID == former.TableID && slices.Equal(next.Columns, former.Columns) &&
-		next.Everywhere == former.Everywhere && next.Mixed == former.Mixed
+		next.Everywhere == former.Everywhere && next.Mixed == former.Mixed && next.Checked == former.Checked
 	if err == nil && (next.Format == 0 || !same) {
 		w.putSpread(t.FullName(), next)
 	}
