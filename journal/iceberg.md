@@ -46,16 +46,14 @@ These differences from the specification, and these suspicions, are left:
 
 | What | Why |
 |---|---|
-| Decimals are 8 or 16 fixed bytes, where the specification has integers and the fewest bytes | Spark and PyIceberg read them. The last release would misread the new files in a rolling upgrade, so it needs a new format |
 | Every operation is `overwrite`, so a read of appends alone gives nothing | A compaction shares its snapshot with new rows. Calling the others `append` would give such a reader only some rows |
 | A manifest's header calls its schema 0 | The catalog numbers a schema only later. Readers use the schema beside it |
-| A catalog's `overrides.uri` and its own `location` are ignored | The first would send the token to a host that the URI does not name. Paths are absolute, so the second affects only readers who take credentials from the catalog, and they get an error |
+| A catalog's `overrides.uri` is ignored if it names another host | It would get the token. A URI that names that host does the same |
 | A tag that is made between a load and its commit can go with an expiring snapshot | The protocol can assert only names that are known |
 | A branch's own retention is ignored, but for its age | Its last snapshot stays |
 | A partition field or a sort order that somebody adds can spoil the metadata once the source drops that column | Not run. By reading it gives an error and no wrong rows, and a drop of the table mends it |
 | PyIceberg fails a filter on a column that was widened to `long`, and `inspect.entries()` | Both are errors, and the specification allows what the sink writes |
 | The merge of keys reads up to 32 files whatever their size | It holds one column of each, by estimate 40 MiB for a large narrow table. Not measured |
-| A table that goes while the states are deleted stays in the catalog | Nothing then says that it was this subscription's |
 
 ## Measured
 

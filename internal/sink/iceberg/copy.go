@@ -68,7 +68,8 @@ func (f *frozen) Checkpoints() []destination.Checkpoint {
 
 func (f *frozen) Expect(c *change.Change, table *fairfeedv1.Table, values []row.Value) destination.Entry {
 	if f.converters[table.Id] == nil {
-		f.converters[table.Id] = newRowConverter(table)
+		fresh, _ := layout{}.evolve(table)
+		f.converters[table.Id] = newRowConverter(table, fresh)
 	}
 	return entryOf(table, f.converters[table.Id].convert(c.Key, values), &f.content)
 }
@@ -76,7 +77,10 @@ func (f *frozen) Expect(c *change.Change, table *fairfeedv1.Table, values []row.
 // entryOf sorts the names in exactColumn, since the columns may have been in another order when the row was written.
 func entryOf(table *fairfeedv1.Table, values []parquet.Value, content *[]byte) destination.Entry {
 	*content = (*content)[:0]
-	for _, v := range values[:len(values)-2] {
+	for i, v := range values[:len(values)-2] {
+		if table.Columns[i].Type == fairfeedv1.Column_DECIMAL {
+			v = shortestDecimal(v)
+		}
 		start := len(*content)
 		*content = append(v.AppendBytes(*content), byte(v.Kind()))
 		*content = binary.AppendUvarint(*content, uint64(len(*content)-start))

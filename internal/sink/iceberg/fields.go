@@ -35,7 +35,7 @@ type field struct {
 	ID   int    `json:"id"`
 	Name string `json:"name"`
 	Type string `json:"type"`
-	// Column is the source's id, and Digits those of a TIME's fraction, which show in its text.
+	// Column is the source's id, and Digits those of a TIME's fraction, which show in its text, or of a decimal that is stored as specified.
 	Column int64  `json:"column"`
 	Digits uint32 `json:"digits,omitempty"`
 }
@@ -54,6 +54,15 @@ func typeOf(c *fairfeedv1.Column) (name string, _ parquet.Node, _ files.Converte
 	return strings.ReplaceAll(strings.ToLower(name), ",", ", "), node, convert
 }
 
+// stored returns how the field's files have a column.
+func (f field) stored(c *fairfeedv1.Column) (parquet.Node, files.Converter) {
+	_, node, convert := typeOf(c)
+	if c.Type == fairfeedv1.Column_DECIMAL && f.Digits != 0 {
+		return asSpecified(c, convert)
+	}
+	return node, convert
+}
+
 func toUnsigned(to *parquet.Value, v *row.Value, space *[]byte) bool {
 	*space = binary.BigEndian.AppendUint64(append(*space, 0), v.Uint64())
 	*to = parquet.FixedLenByteArrayValue((*space)[len(*space)-9:])
@@ -68,7 +77,11 @@ func (l layout) evolve(definition *fairfeedv1.Table) (next layout, filesFit bool
 		if f.Type, _, _ = typeOf(c); c.Type == fairfeedv1.Column_TIME {
 			f.Digits = c.GetScale()
 		}
-		switch i := slices.IndexFunc(l.Fields, func(was field) bool { return was.Column == c.Id }); {
+		i := slices.IndexFunc(l.Fields, func(was field) bool { return was.Column == c.Id })
+		if c.Type == fairfeedv1.Column_DECIMAL && f.Type != "string" && (i < 0 || !l.Fields[i].becomes(f)) {
+			f.Digits = c.GetLength()
+		}
+		switch {
 		case i >= 0 && l.Fields[i].becomes(f):
 			f.ID = l.Fields[i].ID
 		default:
@@ -97,7 +110,7 @@ func (l layout) schema() (s tableSchema) {
 // columns are those of a data file. The key is the last.
 func (l layout) columns(definition *fairfeedv1.Table) (all []files.Column) {
 	for i, f := range l.Fields {
-		_, node, _ := typeOf(definition.Columns[i])
+		node, _ := f.stored(definition.Columns[i])
 		all = append(all, files.Column{ID: f.ID, Name: f.Name, Node: parquet.Optional(node), Long: files.IsLong(definition.Columns[i])})
 	}
 	return append(all, exactColumn, keyColumn)

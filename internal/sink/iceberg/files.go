@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/files"
@@ -116,7 +117,9 @@ func (c *cutter) begin(firstKey []byte) (err error) {
 	}
 	c.written, c.rows, c.extents = append(c.written, f), files.NewRowWriter(c.upload, c.columns, c.compression, pageBytes), nil
 	for i, column := range c.columns {
-		if kind := column.Node.Type().Kind(); (kind == parquet.Int32 || kind == parquet.Int64) && len(c.extents) < mostBounds {
+		stored := column.Node.Type()
+		isDecimal := stored.ConvertedType() != nil && *stored.ConvertedType() == deprecated.Decimal // Its bounds would have another form.
+		if (stored.Kind() == parquet.Int32 || stored.Kind() == parquet.Int64) && !isDecimal && len(c.extents) < mostBounds {
 			c.extents = append(c.extents, extent{i, math.MaxInt64, math.MinInt64})
 		}
 	}

@@ -292,3 +292,24 @@ func TestATableOfALaterFormatStopsTheSinkUntilItIsDropped(t *testing.T) {
 func (w *writer) clear(id int64) error {
 	return w.ClearTables(keys.Share{Ranges: keys.Set{row.Range(id)}}, nil, 0)
 }
+
+func TestATableThatGoesWhileTheStatesAreDeletedGoesUnlessItIsAPredecessors(t *testing.T) {
+	for name, stays := range map[string]bool{sinktest.Source.Name: false, "successor": true} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, "", func(t *testing.T, f *fixture) {
+				w := f.open()
+				must(t, w.put(sinktest.Row(2, 1, "", 10)), w.Flush(at(10)))
+				w.Close()
+				f.remove("fairfeed/state-*")
+				part := w.part
+				part.Name, part.Identity = name, w.identity
+				w = sinktest.Open(t, f, f.env, part).(*writer)
+				w.Begin(1)
+				must(t, w.Define(sinktest.Listing(f.tables[0])), w.Flush(at(20)))
+				if shown, files := w.loaded(f, "b") != nil, f.glob("shop/b/data/*"); shown != stays || len(files) > 0 != stays || w.loaded(f, "a") == nil {
+					t.Errorf("the table is shown: %t, and has the files %q", shown, files)
+				}
+			})
+		})
+	}
+}

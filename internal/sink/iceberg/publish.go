@@ -21,6 +21,8 @@ const placeProperty = "fairfeed.place"
 const (
 	// checkpointSummary is in each snapshot of the sink's. The table has every change up to then.
 	checkpointSummary = "fairfeed.checkpoint"
+	// subscriptionSummary has the name of the one that published it.
+	subscriptionSummary = "fairfeed.subscription"
 	// tagSummary has the id of the snapshot that the tag named while this one was current.
 	tagSummary = "fairfeed.compacted-snapshot"
 )
@@ -132,7 +134,7 @@ func (w *writer) show(t *table, m *metadata, u *update) {
 	sequence, now := m.LastSequence, max(time.Now().UnixMilli(), m.LastUpdated+1)
 	add := func(v version, parent, at int64) (summary map[string]string) {
 		sequence = max(sequence+1, v.Sequence)
-		summary = map[string]string{"operation": "overwrite", checkpointSummary: strconv.FormatUint(v.ResumeTS, 10)}
+		summary = map[string]string{"operation": "overwrite", subscriptionSummary: w.part.Name, checkpointSummary: strconv.FormatUint(v.ResumeTS, 10)}
 		if v.Watermark != 0 {
 			summary["fairfeed.watermark"] = strconv.FormatUint(v.Watermark, 10)
 			summary["fairfeed.watermark-time"] = tso.Time(v.Watermark).UTC().Format(time.RFC3339Nano)

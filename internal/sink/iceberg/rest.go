@@ -54,7 +54,7 @@ func (c *restConfig) connect(ctx context.Context, env destination.Environment) (
 	if token != "" {
 		client.Header.Set("Authorization", "Bearer "+token)
 	}
-	var config struct{ Defaults, Overrides struct{ Prefix string } }
+	var config struct{ Defaults, Overrides struct{ Prefix, URI string } }
 	query := ""
 	if c.warehouse != "" {
 		query = "?warehouse=" + url.QueryEscape(c.warehouse)
@@ -63,10 +63,19 @@ func (c *restConfig) connect(ctx context.Context, env destination.Environment) (
 		client.Close()
 		return nil, fmt.Errorf("the catalog: %w", err)
 	}
+	if isSameOrigin(config.Overrides.URI, c.url) { // The token goes to no other.
+		client.Base = strings.TrimSuffix(config.Overrides.URI, "/") + "/v1/"
+	}
 	if prefix := cmp.Or(config.Overrides.Prefix, config.Defaults.Prefix); prefix != "" {
 		client.Base += prefix + "/"
 	}
 	return restCatalog{client}, nil
+}
+
+func isSameOrigin(other, known string) bool {
+	a, err := url.Parse(other)
+	b, _ := url.Parse(known) // parseREST has checked it.
+	return err == nil && a.Scheme == b.Scheme && strings.EqualFold(a.Host, b.Host) && a.User == nil && a.RawQuery+a.Fragment == ""
 }
 
 func (c restCatalog) close() { c.Close() }
@@ -126,7 +135,8 @@ func (c restCatalog) stage(ctx context.Context, f folder, properties map[string]
 	maps.Copy(all, m.Properties) // The catalog may have added its defaults.
 	maps.Copy(all, properties)
 	delete(all, "format-version")
-	m.Properties, m.isStaged = all, true
+	// The catalog may have chosen another location, and would give readers credentials only for that.
+	m.Properties, m.Location, m.isStaged = all, f.uri(f.table.path()), true
 	return m, nil
 }
 

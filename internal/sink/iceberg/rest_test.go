@@ -20,7 +20,7 @@ import (
 )
 
 // strictCatalog is as unlike the catalog in test/tables as the protocol allows. It has no refs, folds the case of names,
-// has its own type for a missing table, and takes one id in each removal.
+// has its own type for a missing table, takes one id in each removal, chooses locations, and serves tables at another path.
 type strictCatalog struct {
 	testing.TB
 	mu     sync.Mutex
@@ -30,6 +30,8 @@ type strictCatalog struct {
 	// isBusy has the first request of each method and path get 503, after its effect. seen has those.
 	isBusy bool
 	seen   map[string]bool
+	// elsewhere, unless empty, is the URI that it gives for itself.
+	elsewhere string
 }
 
 func withCatalog(t *testing.T, params string) (*fixture, *strictCatalog) {
@@ -41,13 +43,14 @@ func withCatalog(t *testing.T, params string) (*fixture, *strictCatalog) {
 }
 
 type catalogRequest struct {
-	Name, Location string
-	Staged         bool `json:"stage-create"`
-	Schema         tableSchema
-	Properties     map[string]string
-	Requirements   []struct{ Type string }
-	Updates        []struct {
+	Name         string
+	Staged       bool `json:"stage-create"`
+	Schema       tableSchema
+	Properties   map[string]string
+	Requirements []struct{ Type string }
+	Updates      []struct {
 		Action     string
+		Location   string
 		Schema     tableSchema
 		SchemaID   int `json:"schema-id"`
 		Snapshot   snapshot
@@ -66,9 +69,14 @@ func (c *strictCatalog) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	table := strings.ToLower(path.Base(r.URL.Path))
 	m, status := c.tables[table], c.refused[table]
 	switch {
+	case table == "config" && !c.isBusy:
+		_, _ = w.Write(toJSON(object{"overrides": object{"uri": cmp.Or(c.elsewhere, "http://"+r.Host+"/tables/")}}))
+		return
 	case status != 0 || table == "config" || table == "namespaces":
+	case !c.isBusy && strings.HasPrefix(r.URL.Path, "/tables/v1/") == (c.elsewhere != ""):
+		c.Errorf("it is asked for %s", r.URL.Path)
 	case table == "tables":
-		m = &metadata{FormatVersion: 2, Location: request.Location, Properties: request.Properties, Schemas: []tableSchema{request.Schema}, Current: -1}
+		m = &metadata{FormatVersion: 2, Location: "s3://its/own", Properties: request.Properties, Schemas: []tableSchema{request.Schema}, Current: -1}
 		if !request.Staged {
 			c.Errorf("readers can see %s before it has a snapshot", request.Name)
 		}
@@ -96,6 +104,8 @@ func (c *strictCatalog) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (c *strictCatalog) apply(m *metadata, request catalogRequest) {
 	for _, u := range request.Updates {
 		switch u.Action {
+		case "set-location":
+			m.Location = u.Location
 		case "set-properties":
 			m.Properties = u.Updates
 		case "add-schema":
@@ -187,5 +197,19 @@ func TestAFlushOutlastsABusyCatalogAndLostReplies(t *testing.T) {
 	must(t, w.put(sinktest.Row(1, 1, "", 1)), w.Flush(at(1)), w.Define(ddl(f.tables[1], nil)), w.Flush(at(2)))
 	if f.shown(w, "a") != "map[1:]" || w.loaded(f, "b") != nil || len(f.rescans) > 0 {
 		t.Errorf("readers get %s, after %d rescans", f.shown(w, "a"), len(f.rescans))
+	}
+}
+
+func TestATableLiesWhereItsFilesAreAndTheTokenStaysWithItsHost(t *testing.T) {
+	for name, elsewhere := range map[string]string{"its own host": "", "another": "http://127.0.0.1:1/tables/"} {
+		t.Run(name, func(t *testing.T) {
+			f, c := withCatalog(t, "")
+			c.elsewhere = elsewhere
+			w := f.open()
+			must(t, w.Flush(at(10)))
+			if got := w.loaded(f, "a").Location; got != w.uri("shop/a") {
+				t.Errorf("the table lies at %s", got)
+			}
+		})
 	}
 }

@@ -127,7 +127,7 @@ func TestOnlyAColumnWithExactValuesIsScannedAgainForARenameOrADrop(t *testing.T)
 
 func TestVerifyComparesExactValuesInAnyOrder(t *testing.T) {
 	digest := func(exact string) any {
-		return entryOf(nil, []parquet.Value{{}, parquet.ValueOf(exact), parquet.ValueOf("key")}, new([]byte)).Digest
+		return entryOf(sinktest.Table(1, "a"), []parquet.Value{{}, parquet.ValueOf(exact), parquet.ValueOf("key")}, new([]byte)).Digest
 	}
 	if first := digest(`{"a":1,"b":2}`); first != digest(`{"b":2,"a":1}`) || first == digest(`{"a":1,"b":3}`) {
 		t.Error("the digest goes by the order, or not by the values")

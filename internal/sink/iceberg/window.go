@@ -22,6 +22,7 @@ const windowBytes = 16 << 20
 type window struct {
 	folder
 	definition *fairfeedv1.Table
+	layout     layout
 	columns    []files.Column
 	sequence   int64
 	// highestKey is the greatest that the table had before. Those above need no delete, so rows that are only appended get none.
@@ -34,7 +35,7 @@ func (w window) write(ctx context.Context, changes *sorter.ByKey) ([]*file, erro
 		return nil, destination.Permanentf("%w", err)
 	}
 	rows, deletes := w.newCutter(ctx, w.columns, contentData, w.sequence), w.newCutter(ctx, []files.Column{keyColumn}, contentKeys, w.sequence)
-	converter := newRowConverter(w.definition)
+	converter := newRowConverter(w.definition, w.layout)
 	var buffer row.Buffer
 	err = deletes.end(rows.end(changes.Read(func(c *change.Change, isLast bool) (err error) {
 		if isLast && bytes.Compare(c.Key, w.highestKey) <= 0 {
@@ -61,10 +62,10 @@ type rowConverter struct {
 	space, exact []byte
 }
 
-func newRowConverter(definition *fairfeedv1.Table) *rowConverter {
+func newRowConverter(definition *fairfeedv1.Table, l layout) *rowConverter {
 	r := &rowConverter{definition: definition}
-	for _, c := range definition.Columns {
-		_, _, convert := typeOf(c)
+	for i, c := range definition.Columns {
+		_, convert := l.Fields[i].stored(c)
 		r.converters = append(r.converters, convert)
 	}
 	return r

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -149,6 +150,9 @@ func (w *writer) claim(storeID uint64) (err error) {
 			w.state.Tables = append(w.state.Tables, &entry{name: former.Tables[i].name, Lacking: true})
 		}
 	}
+	if w.number == 0 && w.part.Identity.Place != "" {
+		w.state.Tables, err = w.findOwnTables()
+	}
 	// A former owner that wakes up has either loaded its successor's state, and fails here, or an older one, and fails next.
 	if err = cmp.Or(err, w.part.Confirm(w.ctx)); err != nil {
 		return err
@@ -160,6 +164,29 @@ func (w *writer) claim(storeID uint64) (err error) {
 		w.newTable(e)
 	}
 	return w.each(w.allTables(), w.load)
+}
+
+// findOwnTables is for states that were deleted. It returns the tables that a subscription of this name was the last to publish.
+func (w *writer) findOwnTables() (found []*entry, _ error) {
+	namespaces, err := w.place.List(w.ctx, "", "")
+	if err != nil {
+		return nil, err
+	}
+	for _, namespace := range slices.DeleteFunc(namespaces, func(n string) bool { return n == ownNamespace }) {
+		tables, err := w.place.List(w.ctx, namespace, "")
+		if err != nil && !errors.Is(err, syscall.ENOTDIR) {
+			return nil, err
+		}
+		for _, table := range tables {
+			switch m, err := w.loadOwn(w.ctx, name{namespace, table}); {
+			case err != nil && !isRefusal(err) && !errors.Is(err, syscall.ENOTDIR):
+				return nil, err
+			case m != nil && m.snapshot(m.shown()).Summary[subscriptionSummary] == w.part.Name:
+				found = append(found, &entry{name: name{namespace, table}, Lacking: true})
+			}
+		}
+	}
+	return found, nil
 }
 
 func (w *writer) load(ctx context.Context, t *table) (err error) {
@@ -257,7 +284,7 @@ func (w *writer) endWindow(t *table) {
 		return
 	}
 	w.state.Sequence++
-	next := window{w.folderOf(t), t.definition, t.columns, w.state.Sequence, t.highestBefore}
+	next := window{w.folderOf(t), t.definition, t.layout, t.columns, w.state.Sequence, t.highestBefore}
 	w.windows.Go(func() {
 		defer w.windowRoom.Release(weight)
 		defer pile.Release()
