@@ -32,7 +32,7 @@ A list never changes partitions, since the rows that a reader has need not fit. 
 | A generation in every message's key | A DDL that is repeated across the upgrade would run twice. So keys change only once the stream has gone back |
 
 A table that was created after the seek's target stays until its `CREATE` comes again, and is dropped just before. The same now frees any name that only readers still have.
-With no snapshot and `readers=events`, a table with no key gets the rows of the repeated changes twice, as after any replay.
+A row may come both as a change and in the scan, as whenever a stream lags. The record's key says so, but the oracle's MySQL has no `_tidb_rowid`, so it doubles such a row in a table with no key.
 
 ## The oracle
 

@@ -76,7 +76,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Kafka and webhooks
 
-- A Kafka sink learns that its readers were of events only from a writer that ran then. By reading, one that is created with no snapshot, or sought past a DDL, and goes to copies before any writer has run, is not filled. The catalog's `update` should ask for the rows.
 - Seen: of 16 simultaneous deletes or moves of sinks with the same keys at one receiver, some are refused and must be repeated. No copy was wrong.
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.

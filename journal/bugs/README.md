@@ -520,6 +520,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A sink of events that had written no table left its copies unfilled](events-with-no-table-leave-copies-empty.md)
 - [An update of a hashed column could lose a row from a copy of all partitions](hashed-column-update-spans-partitions.md)
 - [A seek back did not take readers of DDL messages back over a DDL](seek-back-does-not-undo-ddl.md)
 - [A loss of records went unnoticed in partitions that were written long ago](older-partitions-go-back-unnoticed.md)
@@ -758,6 +759,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Iceberg
 
+- [Iceberg's decimals, and a catalog's own URI and location, were not as specified](iceberg-decimals-and-locations.md)
+- [An Iceberg table outlasted its source if the sink's states were deleted](iceberg-table-outlasts-deleted-states.md)
 - [A frozen owner took Iceberg's tables back when it woke](woken-owner-takes-iceberg-back.md)
 - [A rollback of an Iceberg table went unnoticed after a restart](iceberg-rollback-unnoticed.md)
 - [An Iceberg table whose columns somebody had altered passed `verify`](altered-iceberg-table-passes-verify.md)

@@ -10,6 +10,6 @@
 
 **Fix.** Other routes for a webhook are stored by a change in place, which takes a new epoch in the same write. Two writes would leave a moment at which one set of routes had the other's epoch. Having receivers compare sessions too would have mended none that is already written.
 
-**Cost.** One update cannot change both a webhook's routes and its `receiver`. A webhook that is removed, and set again with other routes, still keeps its epoch.
+**Cost.** One update cannot change both a webhook's routes and its `receiver`. A webhook that is removed, and set again with other routes, was thought to keep its epoch. It does not, since that counts as a move, and the test plays it too.
 
 **Test.** `test/tables.TestAReceiverHearsOfRoutesThoughThePositionStandsStill`.

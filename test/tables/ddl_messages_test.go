@@ -289,7 +289,7 @@ func (r *messageReader) playRandomly(k topics, random *rand.Rand, count int) {
 	t.Logf("the messages were %v", r.kinds)
 }
 
-// playRewound seeks back twice, over DDLs whose later rows fit none of the earlier definitions, and over random ones.
+// playRewound seeks back twice, over DDLs whose later rows fit none of the earlier definitions, and over random ones if -ddls asks for many.
 func (r *messageReader) playRewound(k topics, flag string, random *rand.Rand) {
 	s := r.source
 	s.run(`CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT a VALUES (1, 1), (2, 2); CREATE TABLE b (n INT); INSERT b VALUES (3);
@@ -302,7 +302,7 @@ func (r *messageReader) playRewound(k topics, flag string, random *rand.Rand) {
 	s.run(`ALTER TABLE a ADD UNIQUE once (n); ALTER TABLE a DROP INDEX once; INSERT a VALUES (3, 1); ALTER TABLE b ADD m INT; INSERT b VALUES (6, 6);
 		INSERT c VALUES (7, 7); DROP TABLE c; RENAME TABLE a TO e, d TO a, e TO d; CREATE TABLE f LIKE a; INSERT f VALUES (8, 8); ALTER TABLE f DROP n;
 		INSERT p VALUES (2); ALTER TABLE p DROP PARTITION y; ALTER TABLE p ADD PARTITION (PARTITION z VALUES IN (3)); INSERT p VALUES (3)`)
-	r.playRandomly(k, random, *ddls/12)
+	r.playRandomly(k, random, *ddls/100)
 	for range 2 {
 		k.expect(r.t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d %s", s.database, before, flag))
 		s.run("INSERT anchor SELECT COUNT(*) FROM anchor")

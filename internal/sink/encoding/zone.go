@@ -2,6 +2,7 @@ package encoding
 
 import (
 	"fmt"
+	"strings"
 	"time"
 	_ "time/tzdata" // for a machine that has no zones
 
@@ -21,7 +22,7 @@ type zone struct {
 }
 
 func parseZone(params *destination.Params) zone {
-	z := zone{copies: params.Choice("readers", "copies", "copies", "events") == "copies"}
+	z := zone{copies: !strings.EqualFold(params.Text("readers"), "events")}
 	switch location, err := time.LoadLocation(params.Text("time-zone")); {
 	case err != nil || location == time.Local:
 		params.Failf("time-zone must be a name such as UTC or Asia/Shanghai")

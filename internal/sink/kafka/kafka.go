@@ -251,8 +251,9 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 	}
 	w.loadProgress(part.Scope().Epoch)
 	w.ends.since = cmp.Or(w.ends.since, part.Scope().Epoch)
+	isKnown := w.identity.Place == part.Identity.Place && w.identity.Mark == cmp.Or(part.Identity.Mark, w.identity.Mark)
 	// Kafka lets the last producer to start win, even a former owner that has just woken up.
-	if err = part.Confirm(ctx); err == nil && w.identity.Place == part.Identity.Place && w.identity.Mark == cmp.Or(part.Identity.Mark, w.identity.Mark) {
+	if err = part.Confirm(ctx); err == nil && isKnown {
 		w.loadEnds()
 		err = w.withTimeout(func() error {
 			_, err := w.listEnds(w.ctx, &w.description)
@@ -260,7 +261,13 @@ func (k *kafka) Open(ctx context.Context, env destination.Environment, part dest
 		})
 	}
 	if err == nil && part.Tables {
-		return newTableWriter(w), nil
+		tables := newTableWriter(w)
+		if !isKnown && part.Identity.Place != "" { // The driver will refuse it.
+			return tables, nil
+		}
+		if err = w.withTimeout(tables.noteOpener); err == nil {
+			return tables, nil
+		}
 	}
 	if err == nil && (part.Identity.Place == "" || part.Identity.Partitions == 0 && w.allPartitions > 1) {
 		err = w.withTimeout(w.adoptTopic)

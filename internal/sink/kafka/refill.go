@@ -3,6 +3,7 @@ package kafka
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -25,10 +26,21 @@ func (w *tableWriter) secure(ids []int64) error {
 	return w.part.Secure(w.ctx, row.Ranges(ids))
 }
 
+// noteOpener comes before the catalog learns the destination. Until then it takes any other URI for a move, and asks for the rows itself.
+func (w *tableWriter) noteOpener() error {
+	if !w.eventsOnly && w.part.Scope().UnseenRemedy != "" {
+		return nil
+	}
+	w.register, w.notice.Epoch = newRegister(string(w.records.store)), math.MaxUint64 // It holds in any epoch, and no stream has begun.
+	defer func() { w.notice.Epoch = 0 }()
+	w.addEntry(w.register.openerKey(), opener{registerFormat, w.part.ID})
+	return w.commit()
+}
+
 // findUnfilled returns those of the listed ids that have come with no rows since a writer last ran, as they may for events.
-// A subscription that has yet to write may be an earlier release's, whose readers must be sent no old row unasked.
+// A subscription that has left no trace may be an earlier release's, whose readers must be sent no old row unasked.
 func (w *tableWriter) findUnfilled(listed []int64) []int64 {
-	hasWritten := false
+	hasWritten := w.register.opener.SubscriptionID == w.part.ID
 	for _, entry := range w.register.tables {
 		hasWritten = hasWritten || entry.SubscriptionID == w.part.ID
 	}

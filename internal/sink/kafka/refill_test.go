@@ -54,6 +54,13 @@ func TestCopiesGetTheRowsThatEventsWereLetOff(t *testing.T) {
 		endsTurn(t, f.openTables("{table}?", catalog.keep, unseen).list(newDefinition(5, "t")))
 		catalog.expect(t, 5)
 	})
+	t.Run("a writer of events that has had no table", func(t *testing.T) {
+		f, catalog := newFixture(t), new(debts)
+		unseen := func(part *destination.Part) { withScope(part, func(s *destination.Scope) { s.UnseenRemedy = "none" }) }
+		f.openTables("{table}?readers=events").Close()
+		endsTurn(t, f.openTables("{table}?", catalog.keep, unseen).list(newDefinition(5, "t")))
+		catalog.expect(t, 5)
+	})
 	t.Run("an archive", func(t *testing.T) {
 		f, catalog, asArchive := newFixture(t), new(debts), func(part *destination.Part) { part.Skips.Drop = true }
 		w := f.openTables("{table}?readers=events", asArchive)

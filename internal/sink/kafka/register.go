@@ -20,7 +20,7 @@ const (
 	registerOp     = "register"
 
 	// The keys are topic/NAME, table/STORE/ID and spread/STORE/NAMES. Format 1 has topic/NAME and table/ID.
-	// Those of rowsKind are pages of ends, or an earlier release's lists of the rows that tableEntry.Skipped stands for, which are not read.
+	// Those of rowsKind are pages of ends and the opener, or an earlier release's lists of the rows that tableEntry.Skipped stands for, which are not read.
 	topicKind, tableKind, spreadKind, rowsKind = "topic", "table", "spread", "rows"
 )
 
@@ -42,10 +42,19 @@ type register struct {
 	others map[string]tableEntry
 	// pages has this store's pages of ends by key, as they are stored.
 	pages map[string][]byte
+	// opener is the last subscription of this store to have opened the topics with no doubt of who its readers are.
+	opener opener
 
 	// vacated has the timestamp at which each topic last lost a table, until a watermark has passed that.
 	vacated map[string]uint64
 }
+
+type opener struct {
+	Format         int    `json:"format"`
+	SubscriptionID uint64 `json:"subscription_id,string"`
+}
+
+func (r *register) openerKey() string { return rowsKind + "/" + r.store + "/opener" }
 
 type topicEntry struct {
 	Format int    `json:"format"`
@@ -132,6 +141,8 @@ func (r *register) apply(key string, value []byte) (understood bool) {
 	kind, rest, _ := strings.Cut(key, "/")
 	subject, own := strings.CutPrefix(rest, r.store+"/")
 	switch {
+	case key == r.openerKey():
+		return json.Unmarshal(value, &r.opener) == nil
 	case kind == topicKind:
 		entry := topicEntry{PlainKeys: head.Format == 1}
 		err := json.Unmarshal(value, &entry)
