@@ -303,6 +303,7 @@ func (r *messageReader) playRewound(k topics, flag string, random *rand.Rand) {
 		INSERT c VALUES (7, 7); DROP TABLE c; RENAME TABLE a TO e, d TO a, e TO d; CREATE TABLE f LIKE a; INSERT f VALUES (8, 8); ALTER TABLE f DROP n;
 		INSERT p VALUES (2); ALTER TABLE p DROP PARTITION y; ALTER TABLE p ADD PARTITION (PARTITION z VALUES IN (3)); INSERT p VALUES (3)`)
 	r.playRandomly(k, random, *ddls/100)
+	r.mustEqual(k) // Otherwise the seek could lead forward.
 	for range 2 {
 		k.expect(r.t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d %s", s.database, before, flag))
 		s.run("INSERT anchor SELECT COUNT(*) FROM anchor")

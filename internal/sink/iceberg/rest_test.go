@@ -34,12 +34,12 @@ type strictCatalog struct {
 	elsewhere string
 }
 
-func withCatalog(t *testing.T, params string) (*fixture, *strictCatalog) {
+func withCatalog(t *testing.T) (*fixture, *strictCatalog) {
 	t.Parallel()
 	c := &strictCatalog{TB: t, tables: map[string]*metadata{}, refused: map[string]int{}, seen: map[string]bool{}}
 	server := httptest.NewServer(c)
 	t.Cleanup(server.Close)
-	return newFixture(t, "catalog="+server.URL+"&"+params), c
+	return newFixture(t, "catalog="+server.URL), c
 }
 
 type catalogRequest struct {
@@ -135,7 +135,7 @@ func (c *strictCatalog) refuse(table string, status int) {
 }
 
 func TestAStrictCatalogTakesEveryCommit(t *testing.T) {
-	f, c := withCatalog(t, "")
+	f, c := withCatalog(t)
 	w := f.open()
 	for ts := range uint64(4) {
 		must(t, w.put(sinktest.Row(1, int64(ts), "", ts+1)), w.Flush(at(ts+1)))
@@ -156,7 +156,7 @@ func TestAStrictCatalogTakesEveryCommit(t *testing.T) {
 }
 
 func TestARefusedNameHoldsUpOnlyTheWatermarkAndOnlyWhileItsTableLasts(t *testing.T) {
-	f, c := withCatalog(t, "")
+	f, c := withCatalog(t)
 	for i, status := range []int{http.StatusBadRequest, http.StatusForbidden, http.StatusInternalServerError} {
 		ts, ghost := uint64(10*i+1), sinktest.Table(int64(3+i), fmt.Sprint("_ghost", i))
 		c.refuse(ghost.Name, status)
@@ -184,7 +184,7 @@ func (p repeatingPlace) Create(ctx context.Context, name string, data []byte) er
 }
 
 func TestAFlushOutlastsABusyCatalogAndLostReplies(t *testing.T) {
-	f, c := withCatalog(t, "")
+	f, c := withCatalog(t)
 	connect := f.connectPlace
 	f.connectPlace = func(env destination.Environment) (files.Place, error) {
 		place, err := connect(env)
@@ -203,7 +203,7 @@ func TestAFlushOutlastsABusyCatalogAndLostReplies(t *testing.T) {
 func TestATableLiesWhereItsFilesAreAndTheTokenStaysWithItsHost(t *testing.T) {
 	for name, elsewhere := range map[string]string{"its own host": "", "another": "http://127.0.0.1:1/tables/"} {
 		t.Run(name, func(t *testing.T) {
-			f, c := withCatalog(t, "")
+			f, c := withCatalog(t)
 			c.elsewhere = elsewhere
 			w := f.open()
 			must(t, w.Flush(at(10)))
