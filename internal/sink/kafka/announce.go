@@ -101,7 +101,7 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 			}
 		case c.After == nil:
 		case kept && c.Before.GetId() == c.After.Id && len(schema.Undropped(c)) > 0:
-			all, c.Before = append(all, setAside(c.Before, w.tables.TS)), nil
+			all, c.Before = append(all, w.setAside(c.Before, w.tables.TS)), nil
 		case merged && w.eventsOnly && !c.OldRows && len(c.EmptiedPartitions) > 0:
 			return nil, destination.Permanentf("readers keep the rows of a dropped partition of table %q.%q, so their table has no partitions, and no message "+
 				"can empty one; run `fairfeed subscription update %s --skip truncate,drop`", c.After.Database, c.After.Name, w.part.Name)
