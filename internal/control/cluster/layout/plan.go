@@ -245,9 +245,13 @@ func (d *draft) spreadStandbys() {
 		count(i, +1)
 	}
 	heirs := d.shares.Heirs(d.pullers)
+	// A new standby registers all of a slice's shards. The heaviest go first, so that a few hot ones can make that needless for the others.
+	order := d.indexes(func(int) bool { return true })
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(d.weight(b), d.weight(a)) })
 	for changed := true; changed; {
 		changed = false
-		for i, s := range d.Layout {
+		for _, i := range order {
+			s := d.Layout[i]
 			count(i, -1)
 			owner := s.Pullers[0]
 			cost := func(p string) float64 {

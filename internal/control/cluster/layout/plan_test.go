@@ -314,3 +314,28 @@ func TestAPullerThatCarriesClearlyLessIsNoHeirIfEnoughOthersCanBe(t *testing.T) 
 		}
 	}
 }
+
+// Whoever is newly listed for a shard must register it, and so would add to the very overload that the recut is for.
+func TestAHotRangeThatJumpsHasFewOtherShardsRegistered(t *testing.T) {
+	const runs, hotRuns, jumps = 800, 16, 200
+	random, registered := rand.New(rand.NewPCG(1, 2)), 0
+	pullers := names(3)
+	plan := Cut(census(runs), pullers)
+	for range jumps {
+		var samples []Sample
+		for run, hot := 0, random.IntN(runs-hotRuns); run < runs; run++ {
+			samples = append(samples, Sample{Start: key(run), Shards: 250, ChangesPerSecond: 550, Readers: 2})
+			if run >= hot && run < hot+hotRuns {
+				samples[run] = Sample{Start: key(run), Shards: 1, ChangesPerSecond: 37000, Readers: 2}
+			}
+		}
+		next := Even(plan, pullers, Resource{Weights: census(runs).WithLoad(samples, plan)})
+		for run := range runs {
+			registered += len(Except(next.PullersAt(key(run)), plan.PullersAt(key(run))))
+		}
+		plan = next
+	}
+	if share := float64(registered) / jumps / runs; share > 0.2 {
+		t.Errorf("each jump has %.3f of all shards registered", share)
+	}
+}
