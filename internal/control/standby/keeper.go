@@ -94,6 +94,9 @@ type Keeper struct {
 	// measuredLimit is what passed when the link was last full, at fullAt.
 	measuredLimit float64
 	fullAt        time.Duration
+	// fullCores is what it used when the processors were last full. That stands for their number until coresUntil, or until it uses more.
+	fullCores  float64
+	coresUntil time.Duration
 	// delay is a running mean of the puller's.
 	delay, lastDelay, wakingUntil time.Duration
 	// otherBytes is the live traffic that is not the feed's, such as that of the streams which it merges.
@@ -150,6 +153,11 @@ func (k *Keeper) Step(r Reading) {
 	late := r.Delay > health.Margin
 	behind := k.behind.reaches(behindPatience, late && !waking && r.Delay >= k.delay*9/10 && (r.Slow || r.Queued), 1)
 	k.measure(r, linkFull)
+	if processorsFull {
+		k.fullCores, k.coresUntil = r.Cores, k.now+firstRest
+	} else if processorShare*r.Cores > k.fullCores {
+		k.coresUntil = 0
+	}
 
 	width := k.bytesPerTraffic(r)
 	first := k.otherBytes + width*k.survey.Own.traffic()
@@ -210,7 +218,11 @@ func (k *Keeper) processorRoom(r Reading) float64 {
 		return math.Inf(1)
 	}
 	coresPerTraffic := followShare * r.Cores / max(k.traffic, leastTraffic)
-	return k.liveShare(r)*k.size.traffic() + (processorShare*k.Cores-r.Cores)/coresPerTraffic
+	cores := k.Cores
+	if k.now < k.coresUntil {
+		cores = min(cores, k.fullCores)
+	}
+	return k.liveShare(r)*k.size.traffic() + (processorShare*cores-r.Cores)/coresPerTraffic
 }
 
 func (k *Keeper) limit() float64 {

@@ -145,6 +145,19 @@ func TestEachFailedTryOnTheProcessorsDoublesTheRest(t *testing.T) {
 	}
 }
 
+func TestProcessorsThatWereFullAtLessThanTheirNumberBoundTheNextTry(t *testing.T) {
+	for cores, want := range map[float64]int{1: 10, 1.9: 0, 2.6: 10} {
+		m := newModel(t, 1e6)
+		m.Cores = 4
+		m.expectAfter(time.Second, 10)
+		m.trouble = func(r *Reading) { r.ProcessorsFull, r.Late, r.Cores = true, true, 2 }
+		m.expectAfter(time.Second, 0)
+		m.trouble = func(r *Reading) { r.Cores = cores }
+		m.expectAfter(time.Minute, want)
+		m.expectAfter(firstRest, 10)
+	}
+}
+
 func TestARecoveryOrAHiccupCostsNoCopy(t *testing.T) {
 	m := newModel(t, 1e6)
 	m.run(time.Second)
