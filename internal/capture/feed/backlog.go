@@ -124,7 +124,9 @@ func (n *node) limitBacklogLocked(ts uint64) {
 	now := n.feed.estimatedNow()
 	n.backlog.reached(ts, now, n.shards.count())
 	bytes := n.backlog.rate(n.shards.count()) * tso.Sub(now, n.backlog.reachedTS).Seconds()
-	if reasonToEnd(queuedAtNode{bytes, n.feed.slots.FeedShare(n.id)}) == endBacklog {
+	n.queued[n.stream/highStream].Store(int64(bytes))
+	other := float64(n.queued[1-n.stream/highStream].Load()) // Of a node's two streams, the one that has more queued ends.
+	if bytes >= other && reasonToEnd(queuedAtNode{bytes + other, n.feed.slots.FeedShare(n.id)}) == endBacklog {
 		n.cancel(errBacklog)
 	}
 }
@@ -135,7 +137,9 @@ func (f *Feed) shareRates() {
 	for _, n := range f.allNodes() {
 		n.mu.Lock()
 		if n.shards.count() > 0 {
-			rates[n.id] = uint64(n.backlog.rate(n.shards.count()))
+			rates[n.id] += uint64(n.backlog.rate(n.shards.count()))
+		} else {
+			n.queued[n.stream/highStream].Store(0)
 		}
 		n.mu.Unlock()
 	}

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -84,36 +86,33 @@ type Transit struct {
 	Bytes uint64
 }
 
-// measureDelay renews the transits, and the median delay of the nodes that are sending.
+// measureDelay renews the transits, and the median delay of the nodes that are sending. A node is as late as the later of its streams.
 func (f *Feed) measureDelay() {
-	var transits []Transit
-	var delays, overdues []time.Duration
+	transits, delays, overdues := map[uint64]Transit{}, map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	for _, n := range f.allNodes() {
 		n.mu.Lock()
-		p, t := &n.pulse, Transit{Node: n.id, Bytes: n.transit.bytes}
+		p := &n.pulse
 		p.timed = p.timed && n.shards.count() > 0 && p.round-p.timedRound <= 2 && p.quietTicks <= p.patience()
 		if p.timed {
-			t.Delay = n.transit.delay()
-			delays = append(delays, t.Delay)
+			delays[n.id] = max(delays[n.id], n.transit.delay())
 		}
 		if overdue, due := n.overdueLocked(); due {
-			overdues = append(overdues, overdue)
+			overdues[n.id] = max(overdues[n.id], overdue)
 		}
+		transits[n.id] = Transit{n.id, delays[n.id], transits[n.id].Bytes + n.transit.bytes}
 		n.mu.Unlock()
-		transits = append(transits, t)
 	}
 	f.medianDelay.Store(int64(median(delays)))
 	f.overdue.Store(int64(median(overdues)))
-	f.transits.Store(&transits)
+	f.transits.Store(new(slices.SortedFunc(maps.Values(transits), func(a, b Transit) int { return cmp.Compare(a.Node, b.Node) })))
 }
 
 // median takes the lower middle of an even count.
-func median(delays []time.Duration) time.Duration {
+func median(delays map[uint64]time.Duration) time.Duration {
 	if len(delays) == 0 {
 		return 0
 	}
-	slices.Sort(delays)
-	return delays[(len(delays)-1)/2]
+	return slices.Sorted(maps.Values(delays))[(len(delays)-1)/2]
 }
 
 // Delay returns how much later than usual the median node's changes are read. A node that is silent or lost counts too.

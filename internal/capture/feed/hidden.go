@@ -66,8 +66,11 @@ func (n *node) reportHiddenLocksLocked(held []*shard) {
 // noteNoLocks follows a scan that found none at or below startTS.
 func (f *Feed) noteNoLocks(route tikv.Route, startTS uint64) {
 	f.mu.Lock()
-	n := f.nodes[route.Node]
+	n := f.nodes[f.table.At(route.Range.Start).stream()]
 	f.mu.Unlock()
+	if n == nil || n.id != route.Node { // The shard has moved.
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	known, now := &n.staleLocks, time.Now()

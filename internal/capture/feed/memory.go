@@ -33,7 +33,7 @@ func (f *Feed) shed() {
 		}
 		var locks *assembly.Locks
 		if s.registered() {
-			locks = &f.nodes[s.route.Node].locks
+			locks = &f.nodes[s.stream()].locks
 		}
 		s.rows.Shed(locks)
 		f.recountLocked(s)

@@ -30,8 +30,8 @@ type model struct {
 	// lastStart keeps a key's transactions apart.
 	lastStart map[string]uint64
 	// lateLocks is when each transaction that wrote some time after its start did so.
-	lateLocks map[lockID]uint64
-	nodes     [1 + modelNodes]modelStream
+	lateLocks        map[lockID]uint64
+	nodes, highNodes [1 + modelNodes]modelStream
 	// With rewrites, an open transaction may write a key again, or send a heartbeat that lacks its value.
 	rewrites bool
 }
@@ -142,12 +142,21 @@ func short(value []byte) []byte {
 
 func (m *model) emit(row tikv.Row) {
 	shard := m.shards[m.shardOf(string(row.Key))]
-	st := &m.nodes[shard.Node]
-	for _, reg := range st.registrations {
-		if reg.Route.Shard == shard.Shard {
-			st.live = append(st.live, tikv.Batch{Events: []tikv.Event{{Group: reg.Group, Shard: shard.Shard, Rows: []tikv.Row{row}}}})
+	for _, st := range m.streamsOf(shard.Node) {
+		for _, reg := range st.registrations {
+			if reg.Route.Shard == shard.Shard {
+				st.live = append(st.live, tikv.Batch{Events: []tikv.Event{{Group: reg.Group, Shard: shard.Shard, Rows: []tikv.Row{row}}}})
+			}
 		}
 	}
+}
+
+func (m *model) streamsOf(node uint64) []*modelStream {
+	return []*modelStream{&m.nodes[node], &m.highNodes[node]}
+}
+
+func (m *model) stream(stream uint64) *modelStream {
+	return m.streamsOf(stream &^ highStream)[stream/highStream]
 }
 
 func (st *modelStream) refuse(r tikv.Request, failure tikv.ShardError) {
@@ -169,7 +178,9 @@ func (m *model) fail(shard tikv.Route, failure tikv.ShardError) {
 	if m.random.IntN(3) == 0 {
 		failure = tikv.ShardError{Reason: tikv.ShardNotFound}
 	}
-	m.nodes[shard.Node].end(failure, func(r tikv.Request) bool { return r.Route.Shard == shard.Shard })
+	for _, st := range m.streamsOf(shard.Node) {
+		st.end(failure, func(r tikv.Request) bool { return r.Route.Shard == shard.Shard })
+	}
 }
 
 func (m *model) split(key string) {
@@ -206,7 +217,7 @@ func (m *model) moveLeader(key string, node uint64) {
 
 // serve handles a node's oldest request.
 func (m *model) serve(node uint64) {
-	st := &m.nodes[node]
+	st := m.stream(node)
 	r := st.inbox[0]
 	st.inbox = st.inbox[1:]
 	sameName := func(other tikv.Request) bool { return other.Group == r.Group && other.Route.Shard == r.Route.Shard }
@@ -218,7 +229,7 @@ func (m *model) serve(node uint64) {
 		st.refuse(r, tikv.ShardError{Reason: tikv.Duplicate})
 	case i < 0:
 		st.refuse(r, tikv.ShardError{Reason: tikv.ShardNotFound})
-	case m.shards[i].Node != node:
+	case m.shards[i].Node != node&^highStream:
 		st.refuse(r, tikv.ShardError{Reason: tikv.NotLeader, LeaderNode: m.shards[i].Node * m.random.Uint64N(2)})
 	case m.shards[i].Version != r.Route.Version:
 		st.refuse(r, outdated(m.shards[i]))
@@ -248,7 +259,7 @@ func (m *model) scan(r tikv.Request) (rows []tikv.Row) {
 
 // publishResolved gives each group of a node the minimum of its initialized registrations.
 func (m *model) publishResolved(node uint64) {
-	st, now := &m.nodes[node], m.timestamp()
+	st, now := m.stream(node), m.timestamp()
 	groups := make(map[uint64]tikv.Resolved)
 	for _, reg := range st.registrations {
 		if len(reg.scan) > 0 {
@@ -276,7 +287,7 @@ func (m *model) publishResolved(node uint64) {
 
 // next takes a message from a scan or from the live queue.
 func (m *model) next(node uint64) (batch tikv.Batch, ok bool) {
-	st := &m.nodes[node]
+	st := m.stream(node)
 	i := slices.IndexFunc(st.registrations, func(reg *modelRegistration) bool { return len(reg.scan) > 0 })
 	switch {
 	case i >= 0 && (len(st.live) == 0 || m.random.IntN(2) == 0):

@@ -113,7 +113,7 @@ func (n *node) noteDepartureLocked() {
 // A node that restarts before its failover leads none of them, though the placement server still
 // said so, and each would otherwise wait for a slot only to be refused. The caller holds both mutexes.
 func (n *node) recallLocked() {
-	n.returned = slices.DeleteFunc(n.returned, func(s *shard) bool { return s.route.Node != n.id || s.State() == live })
+	n.returned = slices.DeleteFunc(n.returned, func(s *shard) bool { return s.stream() != n.stream || s.State() == live })
 	n.departedSince = 0
 	for _, s := range n.returned {
 		if s.State() == queued {
@@ -127,7 +127,7 @@ func (n *node) recallLocked() {
 // on a node that does not answer. A queued shard cannot take a new route. The caller holds both mutexes.
 func (n *node) parkQueuedLocked() {
 	for _, s := range n.feed.table.Find(keys.Set{keys.Everything}, func(leaf *keyspace.Summary) bool { return leaf.States[queued] > 0 }) {
-		if s.State() == queued && s.route.Node == n.id {
+		if s.State() == queued && s.stream() == n.stream {
 			n.dequeueLocked(s)
 			n.parkLocked(s)
 		}
@@ -152,7 +152,7 @@ func (n *node) unparkLocked(count int) {
 	count = min(count, len(n.parked))
 	for _, s := range n.parked[:count] {
 		switch {
-		case s.State() != parked || s.route.Node != n.id:
+		case s.State() != parked || s.stream() != n.stream:
 		case n.feed.onStandby(s): // a whole node's routes take several look-ups, and nobody waits for these
 			n.feed.backOffLocked(s, now)
 		default:

@@ -45,12 +45,17 @@ func (f *Feed) Unheard() (count int) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return count + len(f.nodesLocked((*node).unheardLocked))
+}
+
+// nodesLocked returns the ids of the storage nodes of which a stream matches.
+func (f *Feed) nodesLocked(matches func(*node) bool) (ids []uint64) {
 	for _, n := range f.nodeList {
-		if n.unheardLocked() {
-			count++
+		if matches(n) && !slices.Contains(ids, n.id) {
+			ids = append(ids, n.id)
 		}
 	}
-	return count
+	return ids
 }
 
 // LostNodes counts the storage nodes that were unheard or muted at the last tick. It takes no lock.
@@ -58,40 +63,28 @@ func (f *Feed) LostNodes() int { return int(f.lostNodes.Load()) }
 
 func (f *Feed) countLostNodes() {
 	f.mu.Lock()
-	count := int32(len(f.lostNodesLocked()))
+	count := int32(len(f.nodesLocked((*node).lostLocked)))
 	f.mu.Unlock()
 	if count > f.lostNodes.Swap(count) && f.onNodeLost != nil {
 		f.onNodeLost()
 	}
 }
 
-func (f *Feed) lostNodesLocked() (lost []uint64) {
-	for _, n := range f.nodeList {
-		if n.unheardLocked() || n.muted.Load() {
-			lost = append(lost, n.id)
-		}
-	}
-	return lost
-}
+func (n *node) lostLocked() bool { return n.unheardLocked() || n.muted.Load() }
 
 // UnheardNodes lists the storage nodes that the feed cannot vouch for, and names one that it has lost and that leads some of set.
 // The first takes less silence than the second, so a node that stops is listed everywhere by the time that it is named anywhere.
 func (f *Feed) UnheardNodes(set keys.Set) (all []uint64, heldBy uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, n := range f.nodeList {
-		if n.state != nodeUp || n.late.Load() {
-			all = append(all, n.id)
-		}
-	}
-	lost := f.lostNodesLocked()
-	if len(lost) == 0 {
+	all = f.nodesLocked(func(n *node) bool { return n.state != nodeUp || n.late.Load() })
+	if !slices.ContainsFunc(f.nodeList, (*node).lostLocked) {
 		return all, 0
 	}
 	leaves := 0
 	sample := f.table.Find(set, func(*keyspace.Summary) bool { leaves++; return leaves <= sampledLeaves })
 	for _, s := range append(f.table.LeastResolved(set, 1), sample...) {
-		if s.State() != unfollowed && slices.Contains(lost, s.route.Node) {
+		if n := f.nodes[s.stream()]; s.State() != unfollowed && n != nil && n.lostLocked() {
 			return all, s.route.Node
 		}
 	}

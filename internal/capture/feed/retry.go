@@ -26,7 +26,7 @@ func (f *Feed) failLocked(s *shard, cause string) {
 	a.failures++
 	pause := f.backoff.Delay(a.failures - 1)
 	if pause > 0 {
-		pause = max(pause, f.nodes[s.route.Node].retries.ReserveN(now, 1).DelayFrom(now))
+		pause = max(pause, f.nodes[s.stream()].retries.ReserveN(now, 1).DelayFrom(now))
 	}
 	a.retrySameAt = now.Add(max(sameRouteBackoff, 2*pause))
 	f.backOffLocked(s, now.Add(pause))

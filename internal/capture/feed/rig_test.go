@@ -119,7 +119,7 @@ func (r *rig) settle() {
 			select {
 			case <-n.wakeSender:
 				_, requests := n.takeRequests()
-				r.sent[n.id], busy = append(r.sent[n.id], requests...), true
+				r.sent[n.stream], busy = append(r.sent[n.stream], requests...), true
 			default:
 			}
 		}
@@ -360,7 +360,7 @@ func (r *rig) audit() {
 		}
 		resolved := s.resolved
 		if s.registered() {
-			m := r.nodes[s.route.Node].shards.find(s.route.Name())
+			m := r.nodes[s.stream()].shards.find(s.route.Name())
 			resolved = max(resolved, m.resolved)
 			if m.resting && !s.rows.Empty() {
 				r.t.Fatalf("%v rests with rows in flight", s.Span())
@@ -421,11 +421,11 @@ func (r *rig) accountedFor(s *shard) bool {
 	case backingOff, polled:
 		return slices.ContainsFunc(r.retries, func(e retry) bool { return e.shard == s && e.due.Equal(s.attempt.due) })
 	case parked:
-		return slices.Contains(r.nodes[s.route.Node].parked, s)
+		return slices.Contains(r.nodes[s.stream()].parked, s)
 	case queued:
 		return s.attempt.ticket != nil
 	case catchingUp, live:
-		return r.nodes[s.route.Node].shards.has(s)
+		return r.nodes[s.stream()].shards.has(s)
 	default:
 		return false // only during a look-up
 	}

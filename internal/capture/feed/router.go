@@ -142,7 +142,7 @@ func (f *Feed) takeDue(now time.Time) (_, _ keys.Set, idle time.Duration) {
 		switch s := r.shard; {
 		case s.State() != backingOff && s.State() != polled || !s.attempt.due.Equal(r.due):
 		case s.attempt.hinted:
-			f.enqueueLocked(s)
+			f.placeLocked(s)
 		case s.attempt.cause != "":
 			s.SetState(lookingUp)
 			recoveries = append(recoveries, s.Span())
@@ -191,11 +191,11 @@ func (f *Feed) useRoutes(routes []tikv.Route) {
 		if route.Node == 0 || old.route == route {
 			continue
 		}
-		if n := f.nodes[old.route.Node]; n != nil && n.id != route.Node && old.route.Version <= route.Version {
+		if n := f.nodes[old.stream()]; n != nil && n.id != route.Node && old.route.Version <= route.Version {
 			n.noteDepartureLocked()
 		}
 		if s := f.adoptLocked(route); s != nil {
-			f.enqueueLocked(s)
+			f.placeLocked(s)
 		}
 	}
 	for ts, spans := range f.retractions {
@@ -218,7 +218,7 @@ func (f *Feed) retryUnrouted(asked, unanswered keys.Set) {
 		case unanswered.Overlaps(s.Span()):
 			f.backOffLocked(s, now)
 		case s.route.Shard != 0 && !now.Before(s.attempt.retrySameAt):
-			f.enqueueLocked(s)
+			f.placeLocked(s)
 		default:
 			f.backOffLocked(s, now.Add(min(max(lookupSpacing, now.Sub(s.attempt.began)/32), retryBackoff.Max)))
 		}

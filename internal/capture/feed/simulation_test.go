@@ -34,6 +34,35 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// TestSimulationOfTwoStreams has the keys of high subscriptions change all the while.
+func TestSimulationOfTwoStreams(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			simulate(t, seed, func(s *simulation) {
+				s.twoStreams = true
+				for range 4000 {
+					switch n := s.dice.IntN(400); {
+					case n == 0:
+						a, b := s.store.anyKey(), s.store.anyKey()
+						s.SetHigh(set(min(a, b), max(a, b)+"\x00"))
+					case n < 20:
+						s.changeStreams()
+					case n < 120:
+						s.check()
+					}
+					s.step()
+				}
+				s.heal()
+				for _, shard := range s.table.InState(keys.Set{keys.Everything}, live) {
+					if shard.high != s.placement.high.Overlaps(shard.Span()) {
+						t.Errorf("%v is on the wrong stream", shard.Span())
+					}
+				}
+			})
+		})
+	}
+}
+
 // TestSimulationOfShedLocks keeps one key busy with pipelined transactions on a shard that is mostly live, and often sheds that.
 func TestSimulationOfShedLocks(t *testing.T) {
 	for seed := range *seeds {
@@ -103,6 +132,7 @@ type simulation struct {
 	shedding map[string]uint64
 	// shedCommits counts the commits that found no prewrite for that reason.
 	shedCommits int
+	twoStreams  bool
 }
 
 // reader is a leg: it has every change of its ranges at or below ts.
@@ -113,6 +143,9 @@ type reader struct {
 
 func (s *simulation) step() {
 	m, key, node := s.store, s.store.anyKey(), s.store.anyNode()
+	if s.twoStreams {
+		node |= highStream * s.dice.Uint64N(2)
+	}
 	switch n := s.dice.IntN(1000); {
 	case n < 200:
 		m.write(key)
@@ -134,7 +167,7 @@ func (s *simulation) step() {
 	case n < 966:
 		m.merge(key)
 	case n < 974:
-		m.moveLeader(key, node)
+		m.moveLeader(key, node&^highStream)
 	case n < 984:
 		s.watchdogTurn()
 	case n < 990:
@@ -146,7 +179,7 @@ func (s *simulation) step() {
 
 // exchange moves one message to or from a node, and reports whether there was one.
 func (s *simulation) exchange(node uint64) bool {
-	st := &s.store.nodes[node]
+	st := s.store.stream(node)
 	st.inbox = append(st.inbox, s.requests(node)...)
 	if len(st.inbox) > 0 {
 		s.store.serve(node)
@@ -212,7 +245,7 @@ func (s *simulation) toggle(node uint64) {
 		n.markUp(idleStream{}, func(error) {})
 	case s.dice.IntN(3) == 0:
 		s.crash(node)
-		s.store.nodes[node] = modelStream{}
+		*s.store.stream(node) = modelStream{}
 	}
 }
 
@@ -304,7 +337,9 @@ func (s *simulation) heal() {
 	for range 10 {
 		s.reroute()
 		s.readSafepoint(0)
-		for node := uint64(1); node <= modelNodes; node++ {
+		s.changeStreams()
+		for i := range uint64(2 * modelNodes) {
+			node := 1 + i%modelNodes + i/modelNodes*highStream
 			if n := s.nodes[node]; n != nil {
 				n.markUp(idleStream{}, func(error) {})
 			}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"sort"
@@ -36,12 +37,20 @@ type turns struct {
 // place is one reader's. Its stream has come as far as ts.
 type place struct {
 	ts    uint64
+	high  bool
 	given chan time.Duration
 	// The turn that it has would have last yielded at since, had it been in use throughout.
 	since time.Time
 }
 
-func (p *place) stretch() time.Duration { return tso.Sub(p.ts, 0).Truncate(stretchLength) }
+// stretch is below 0 for the streams of high subscriptions, which go before all others.
+func (p *place) stretch() time.Duration {
+	stretch := tso.Sub(p.ts, 0).Truncate(stretchLength)
+	if p.high {
+		return stretch - math.MaxInt64
+	}
+	return stretch
+}
 
 func newPlace() *place { return &place{given: make(chan time.Duration, 1)} }
 

@@ -1,6 +1,6 @@
-# For 8 s one table is written at five times what the pullers' links carry. A subscription to other, quiet shards lags with it.
-# Both catch up by themselves. Control: --set 'timeline=[]'
-name: burst-delays-quiet-subscription
+# For 8 s one table is written at five times what the pullers' links carry. A high subscription to other, quiet shards must stay fresh.
+# The busy one catches up by itself. Control: --set 'timeline=[]'
+name: high-beside-a-full-feed
 seed: 77132
 duration_s: 150
 drain_s: 5

@@ -1,0 +1,67 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/tikv"
+)
+
+func TestAHighShardIsResolvedWhileItsNodesOtherStreamIsLateOrEnded(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		busy, quiet := route(1, 1, 1, "a", "m"), route(2, 1, 1, "m", "q")
+		r.SetHigh(keys.Set{quiet.Range})
+		r.startLive(busy, quiet)
+		r.nodes[1].markDown(errBacklog)
+		r.receive(1|highStream, tikv.Batch{Resolved: tikv.Resolved{Group: r.groups[quiet.Shard], TS: 200, Shards: []uint64{quiet.Shard}}})
+		r.wantCoverage(quiet.Range, 100, 200)
+		if _, heldBy := r.UnheardNodes(keys.Set{quiet.Range}); heldBy != 0 {
+			t.Errorf("the high shard is said to wait for node %d", heldBy)
+		}
+		r.nodes[1|highStream].markDown(errors.New("crashed"))
+		if unheard, nodes := r.Unheard(), r.Nodes("self"); unheard != 1 || len(nodes) != 1 {
+			t.Errorf("one node counts as %d that are unheard, among %v", unheard, nodes)
+		}
+	})
+}
+
+func TestShardsChangeStreamsAFewLeavesAtATime(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		const shards = 3000
+		var routes []tikv.Route
+		for i := range uint64(shards) {
+			routes = append(routes, route(1+i, 1, 1, fmt.Sprintf("k%04d", i), fmt.Sprintf("k%04d", i+1)))
+		}
+		r.directory = routes
+		r.Follow(set("k0000", routes[shards-1].Range.End), 100)
+		for range shards/tikv.MaxLookup + 1 {
+			r.routerTurn(tikv.MaxLookup)
+		}
+		r.SetHigh(keys.Set{keys.Everything})
+		ticks := 0
+		for ; len(r.placement.unchecked) > 0; ticks++ {
+			r.changeStreams()
+			r.pass(time.Second)
+			r.routerTurn(tikv.MaxLookup)
+			r.initializeAll()
+		}
+		for range 10 { // Those that were catching up had to wait.
+			r.pass(reregisterAfter)
+			r.changeStreams()
+			r.routerTurn(tikv.MaxLookup)
+			r.initializeAll()
+		}
+		if high := r.nodes[1|highStream].shards.count(); high != shards || ticks < 2 {
+			t.Errorf("after %d ticks the high stream has %d shards of %d", ticks, high, shards)
+		}
+	})
+}
+
+func TestAHighStreamTakesItsTurnBeforeOneThatIsLater(t *testing.T) {
+	if late, high := (&place{ts: 1}), (&place{ts: 1 << 60, high: true}); high.stretch() >= late.stretch() {
+		t.Errorf("their places are %v and %v", high.stretch(), late.stretch())
+	}
+}
