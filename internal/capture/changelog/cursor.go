@@ -10,6 +10,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/schedule/queue"
 )
 
 // A cursor that is behind gathers blocks up to either of these.
@@ -33,6 +34,8 @@ type Cursor struct {
 	// MayHold says whether a batch may grow to so many bytes. It is asked before they are copied.
 	MayHold func(bytes int) bool
 
+	// Class says who waits for its reads of the disk. The more urgent goes first.
+	Class queue.Class
 	// Above says that its reader has every change up to that timestamp. A batch may still repeat some.
 	Above uint64
 	// Enough is how many bytes end a batch at its next stamp.
@@ -97,7 +100,7 @@ func (b *Batch) Recycle() {
 
 // NewCursor returns one with no keys.
 func (l *Log) NewCursor() *Cursor {
-	c := &Cursor{log: l, Enough: BatchBytes, turnBytes: BatchBytes, Pace: new(scratch.Pace), spans: make(map[*segment]scratch.Span)}
+	c := &Cursor{log: l, Class: queue.Page, Enough: BatchBytes, turnBytes: BatchBytes, Pace: new(scratch.Pace), spans: make(map[*segment]scratch.Span)}
 	c.AwaitDisk = func(done <-chan struct{}) error { <-done; return nil }
 	c.MayHold = func(int) bool { return true }
 	return c

@@ -105,6 +105,29 @@ func TestFurthestBehindGoesFirstAndNoTurnIsLost(t *testing.T) {
 	})
 }
 
+func TestAnEstablishedReaderPassesNewcomersThatAreFurtherBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, t.TempDir(), plenty)
+		f.takeAllTurns()
+		var order []uint64
+		for passed, class := range map[uint64]queue.Class{10: queue.Page, 20: queue.Page, 30: queue.History} {
+			go func() {
+				c := f.NewCursor()
+				c.Class = class
+				if c.SkipTo(passed); c.takeTurn() == nil {
+					order = append(order, passed)
+					f.endTurn()
+				}
+			}()
+		}
+		synctest.Wait()
+		f.endTurn()
+		if synctest.Wait(); !slices.Equal(order, []uint64{30, 10, 20}) {
+			t.Errorf("the turns went to %v", order)
+		}
+	})
+}
+
 func TestTurnEndsThoughItFindsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSpilledFixture(t)

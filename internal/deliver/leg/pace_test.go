@@ -14,6 +14,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/capture/feed"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/schedule/headroom"
@@ -128,4 +129,48 @@ func TestOnACrowdedPullerThoseBehindAndThoseBelowALatePriorityGiveWay(t *testing
 			legs.Wait()
 		})
 	}
+}
+
+// Each leg waits a moment for a processor before every message that it has asked for.
+func TestOneEstablishedLegGetsItsWeightAmongManyNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, length, wake = 400 << 20, 2 * time.Second, 5 * time.Millisecond
+		_, service := startModel(t, 1, 1<<30, time.Second, 0)
+		service.config.Sends = headroom.NewGate(rate, 0)
+		var block []byte
+		for len(block) < 4<<20 {
+			block = change.Append(block, &change.Change{Key: []byte("k"), CommitTS: 1, Value: make([]byte, 16<<10)})
+		}
+		var legs sync.WaitGroup
+		var established int
+		for i := range 16 {
+			sub := &catalog.Subscription{Parts: make([]catalog.Part, 1), Snapshot: true}
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), Established: i == 0}}
+			var l *leg
+			var waited time.Duration
+			l = newLeg(service, sub, request, func(*pullerv1.ReadResponse) error {
+				if l.status.hindered > waited {
+					waited = l.status.hindered
+					time.Sleep(wake)
+				}
+				return nil
+			})
+			l.watch, l.heartbeat = resolvedWatch{}, time.NewTicker(time.Hour)
+			legs.Go(func() {
+				p := newPace(l, subscribed)
+				for began := time.Now(); time.Since(began) < length; {
+					if err := p.send(t.Context(), &pullerv1.ReadResponse{Changes: block}, time.Hour, false); err != nil {
+						t.Error(err)
+					}
+					if i == 0 {
+						established += len(block)
+					}
+				}
+			})
+		}
+		legs.Wait()
+		if share := float64(established) / rate / length.Seconds(); share < 0.5 {
+			t.Errorf("it got %.2f of the rate", share)
+		}
+	})
 }
