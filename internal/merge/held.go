@@ -16,6 +16,7 @@ import (
 //
 // A piece has nothing to wait for once its slice's pullers lack that log. Its changes must then come from
 // the store, which takes long. So it reads them at once, beside the snapshot, as far as the stream has room.
+// It does the same from a log that is about to lose them, so that the stream's disk adds to the pullers'.
 
 // heldPatience outlasts the usual wait for the store's next resolved timestamp, which is not worth a new leg.
 const heldPatience = maxUsualGap + 2*memoryPoll
@@ -64,7 +65,9 @@ func (p *piece) claimLog(ctx context.Context) {
 	for _, puller := range listed {
 		switch answer := p.askToKeep(ctx, puller, !claimed); {
 		case answer.ready() && !claimed:
-			p.puller, claimed = puller, true
+			if p.puller, claimed = puller, true; answer.Endangered {
+				p.readsOnTo = answer.ResolvedTs
+			}
 		case answer.repairs():
 			resolved = max(resolved, answer.ResolvedTs)
 		}

@@ -128,8 +128,9 @@ func TestAPieceThatWaitsForTheOthersKeepsNothingFromThem(t *testing.T) {
 // claimedLogs counts each puller's probes by held pieces. The pullers in have are those with the history.
 type claimedLogs struct {
 	*turnTakingLegs
-	have   *string
-	claims map[string]int
+	have       *string
+	endangered *bool
+	claims     map[string]int
 }
 
 // Read brings nothing of the first slice, for which the second then waits.
@@ -147,6 +148,7 @@ func (c claimedLogs) Probe(_ context.Context, puller string, leg *pullerv1.Leg) 
 		if answer.LayoutVersion, answer.Covers = c.layout.Version, strings.Contains(*c.have, puller); leg.Held && answer.Covers {
 			c.claims[puller]++
 		}
+		answer.Endangered = *c.endangered
 	})
 	return answer, nil
 }
@@ -154,26 +156,27 @@ func (c claimedLogs) Probe(_ context.Context, puller string, leg *pullerv1.Leg) 
 // The held piece's slice begins at "a" and "d". After 10 s its pullers change, or their logs do.
 func TestAHeldPieceClaimsTheOneLogThatItWillReadOrElseReadsOn(t *testing.T) {
 	for name, c := range map[string]struct {
-		pullers      []string
-		have, claims string
-		full         bool
+		pullers          []string
+		have, claims     string
+		full, endangered bool
 	}{
 		"the new owner has the log":            {pullers: []string{"b"}, have: "ab", claims: "b"},
 		"only the heir still has it":           {pullers: []string{"a", "d"}, have: "d", claims: "d"},
 		"only the former owner has it":         {pullers: []string{"b"}, have: "a"},
+		"the owner is about to lose it":        {pullers: []string{"a", "d"}, have: "a", endangered: true},
 		"none has it":                          {pullers: []string{"a", "d"}},
 		"the stream has no room for that read": {pullers: []string{"b"}, have: "a", full: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				legs := claimedLogs{&turnTakingLegs{fakeCluster: newFakeCluster(1), turn: make(chan struct{}, 2)}, new("ad"), map[string]int{}}
+				legs := claimedLogs{&turnTakingLegs{fakeCluster: newFakeCluster(1), turn: make(chan struct{}, 2)}, new("ad"), new(bool), map[string]int{}}
 				legs.cut([]int{4}, []string{"c", "d"}, []string{"a", "d"})
 				plan := &pullerv1.Plan{Reader: new(pullerv1.Reader), Ranges: legs.ranges.Proto(), Layout: legs.layout}
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				time.AfterFunc(10*time.Second, func() {
 					legs.cut([]int{4}, []string{"c", "d"}, c.pullers)
-					legs.locked(func() { *legs.have = c.have })
+					legs.locked(func() { *legs.have, *legs.endangered = c.have, c.endangered })
 				})
 				time.AfterFunc(30*time.Second, func() { legs.locked(func() { clear(legs.claims) }) })
 				began, readOn := time.Now(), time.Duration(0)

@@ -44,6 +44,7 @@ type fleet struct {
 type member struct {
 	*puller
 	conn *grpc.ClientConn
+	late atomic.Bool
 	// beforeSend is called before each message of an excerpt, and may end that.
 	beforeSend atomic.Pointer[func(context.Context) error]
 }
@@ -55,7 +56,9 @@ func (f *fleet) start(name string) *member {
 		return slices.DeleteFunc(slices.Sorted(maps.Keys(f.members)), func(other string) bool { return other == name })
 	}
 	dial := func(name string) grpc.ClientConnInterface { return f.member(name).conn }
-	m := &member{puller: startPullerAmong(f.t, f.seed, f.store, new(acknowledged), 4<<10, leg.Config{Self: name, Peers: peers, Dial: dial})}
+	m := new(member)
+	health := func() (late, slow bool) { return m.late.Load(), false }
+	m.puller = startPullerAmong(f.t, f.seed, f.store, new(acknowledged), 4<<10, leg.Config{Self: name, Peers: peers, Dial: dial, Health: health})
 	listener := bufconn.Listen(64 << 10)
 	server := grpc.NewServer(grpc.ForceServerCodecV2(framesCodec{encoding.GetCodecV2(protocodec.Name)}), grpc.WaitForHandlers(true),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
@@ -188,6 +191,15 @@ func TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas(t *testing.T) {
 		"it drains": {func(f *fleet, from uint64) {
 			inherit(f, "new", from)
 			f.member("old").stop()
+		}, 0, some},
+		"it is late, and drains once it has recovered": {func(f *fleet, from uint64) {
+			old := f.member("old")
+			old.late.Store(true)
+			time.AfterFunc(20*time.Second, func() { old.late.Store(false) })
+			if inherit(f, "new", from); old.late.Load() {
+				f.t.Error("the copy did not wait")
+			}
+			old.stop()
 		}, 0, some},
 		"the slice goes away and comes back, and the others drain": {func(f *fleet, from uint64) {
 			inherit(f, "new", from)

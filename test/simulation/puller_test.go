@@ -63,7 +63,7 @@ func startPuller(t *testing.T, seed uint64, store *store, subscriptions *acknowl
 	return startPullerAmong(t, seed, store, subscriptions, plenty, leg.Config{})
 }
 
-// startPullerAmong takes its name and its peers from among.
+// startPullerAmong takes its name, its peers and its health from among.
 func startPullerAmong(t *testing.T, seed uint64, store *store, subscriptions *acknowledged, logBytes int64, among leg.Config) *puller {
 	dir := t.TempDir()
 	quiet, disk := slog.New(slog.DiscardHandler), scratch.Open(dir, plenty)
@@ -88,7 +88,7 @@ func startPullerAmong(t *testing.T, seed uint64, store *store, subscriptions *ac
 	p.legs = leg.NewService(leg.Config{
 		Catalog: subscriptions, Feed: p.feed, Log: log, Sends: headroom.NewGate(plenty, plenty), Backfill: pool, Refills: refills,
 		Logger: quiet, Sockets: new(headroom.Sockets), Starts: start.New(p.feed, subscriptions, layout), Offers: func(keys.Range) error { return nil }, Layout: layout,
-		CheckListed: func() error { return nil }, Self: among.Self, Peers: among.Peers, Dial: among.Dial,
+		CheckListed: func() error { return nil }, Self: among.Self, Peers: among.Peers, Dial: among.Dial, Health: among.Health,
 	})
 
 	ctx, cancel := context.WithCancel(t.Context())

@@ -85,6 +85,24 @@ func TestAFullDiskDropsWhatIsReservedLast(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatIsReservedEndangersAReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, t.TempDir(), 16<<20)
+		for len(f.all) < 13<<10 {
+			f.grow(10)
+		}
+		for _, reserved := range []bool{false, true} {
+			if reserved {
+				f.Reserve(keys.Everything, 0)
+			}
+			time.Sleep(trimInterval * 5 / 2)
+			if newest := uint64(len(f.all) + 7*keyCount); f.Endangers(0) != reserved || f.Endangers(newest) {
+				t.Errorf("reserved: %t. The oldest are endangered: %t, and the newest: %t", reserved, f.Endangers(0), f.Endangers(newest))
+			}
+		}
+	})
+}
+
 func TestAnAnnexThatIsNotReservedGoesBeforeWhatIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, t.TempDir(), 16<<20)

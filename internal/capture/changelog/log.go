@@ -84,6 +84,8 @@ type Log struct {
 		cursors map[*Cursor]struct{}
 		// reserved says when each reservation was last made.
 		reserved map[reservation]time.Time
+		// tight says that much of the disk is reserved.
+		tight bool
 		// annexes is replaced, and never changed in place. They share annexDisk, which is nil until there has been one.
 		annexes   []*Annex
 		annexDisk *scratch.Disk

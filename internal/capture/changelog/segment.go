@@ -3,6 +3,7 @@ package changelog
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -90,6 +91,31 @@ func (l *Log) isReservedLocked(span keys.Range, highTS uint64) bool {
 		}
 	}
 	return false
+}
+
+// Endangers reports whether the changes above ts are on a disk that may soon have to drop some of what is reserved.
+// That is once it has two thirds of it: one of three pullers may leave, and its heirs then hold half as much again.
+func (l *Log) Endangers(ts uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.mu.tight && l.searchLocked(ts) < l.mu.spilled
+}
+
+// noteTight counts annexes as reserved, since they are made for readers that are behind.
+func (s *spiller) noteTight() {
+	bytes := s.Stats().DiskBytes
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reserved := make(map[keys.Range]bool)
+	for _, seg := range s.mu.segments {
+		if _, known := reserved[seg.span]; !known {
+			reserved[seg.span] = s.isReservedLocked(seg.span, math.MaxUint64)
+		}
+		if !reserved[seg.span] {
+			bytes -= seg.file.Size()
+		}
+	}
+	s.mu.tight = bytes > s.config.Disk.Limit()/3*2
 }
 
 // beginsByLocked reports whether the first changes of set above ts are still there. If they are not, none

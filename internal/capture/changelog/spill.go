@@ -60,6 +60,7 @@ func (l *Log) Run(ctx context.Context) {
 		case <-wanted:
 			evicted <- s.giveWay()
 		case <-ticker.C:
+			s.noteTight()
 		case <-l.crowded:
 		}
 		if time.Since(checked) >= diskCheckInterval {

@@ -114,9 +114,21 @@ func (s *Service) ReadLog(request *pullerv1.ReadLogRequest, stream pullerv1.Pull
 	l.out.send, l.out.copies = l.wire.sender(stream, sub, l.guard.BytesAreCheap, &sending), true
 	pace := newPace(l, set)
 	return l.readOwnLog(ctx, wanted, func(message *pullerv1.ReadResponse) error {
+		for request.Copy && s.isLate() {
+			if _, _, err := await(ctx, l, time.After(heartbeatInterval)); err != nil {
+				return err
+			}
+		}
 		s.lent.Store(new(time.Now()))
 		return pace.send(ctx, message, time.Duration(message.CoversNs), false)
 	})
+}
+
+func (s *Service) isLate() (late bool) {
+	if s.config.Health != nil {
+		late, _ = s.config.Health()
+	}
+	return late
 }
 
 // LastLent returns when a peer was last sent part of the log.

@@ -73,7 +73,7 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 	})
 }
 
-// copyLog goes at the pace of a newcomer's backlog, at both pullers.
+// copyLog goes at the pace of a newcomer's backlog, at both pullers, and waits while the lender is late: a slice often moves to relieve that one.
 func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex) error {
 	began, bytes := time.Now(), 0
 	t := turn{lane: queue.BySize(queue.Page, s.config.Feed.Count(h.Keys()).Total), rank: h.Start()}
@@ -86,7 +86,7 @@ func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex
 	}
 	defer release()
 	err := s.readPeersLog(ctx, h, peerRead{
-		request: new(pullerv1.ReadLogRequest), turn: t,
+		request: &pullerv1.ReadLogRequest{Copy: true}, turn: t,
 		reserve: func(bytes int) error {
 			if bytes > largeCopyBytes && !isLarge {
 				s.largeCopy.Lock()

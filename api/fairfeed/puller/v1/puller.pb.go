@@ -199,7 +199,9 @@ type ReadLogRequest struct {
 	Established bool                         `protobuf:"varint,2,opt,name=established,proto3" json:"established,omitempty"`
 	Priority    v1.SubscriptionSpec_Priority `protobuf:"varint,3,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
 	// The caller's.
-	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	// No leg waits for them, so they are held back for as long as the puller is late.
+	Copy          bool `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *ReadLogRequest) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *ReadLogRequest) GetCopy() bool {
+	if x != nil {
+		return x.Copy
+	}
+	return false
 }
 
 type DictionaryRequest struct {
@@ -1822,8 +1831,10 @@ type ProbeResponse struct {
 	// How far a leg from here could come at once, or 0.
 	ResolvedTs uint64 `protobuf:"varint,16,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
 	// It has delayed changes within the last second. It is slow if that lasts, and another puller does not.
-	Late          bool `protobuf:"varint,18,opt,name=late,proto3" json:"late,omitempty"`
-	Slow          bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
+	Late bool `protobuf:"varint,18,opt,name=late,proto3" json:"late,omitempty"`
+	Slow bool `protobuf:"varint,17,opt,name=slow,proto3" json:"slow,omitempty"`
+	// With covers: its disk may soon have to drop some of those changes.
+	Endangered    bool `protobuf:"varint,19,opt,name=endangered,proto3" json:"endangered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1949,6 +1960,13 @@ func (x *ProbeResponse) GetSlow() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetEndangered() bool {
+	if x != nil {
+		return x.Endangered
+	}
+	return false
+}
+
 var File_fairfeed_puller_v1_puller_proto protoreflect.FileDescriptor
 
 const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
@@ -1963,12 +1981,13 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\afrom_ts\x18\x02 \x01(\x04R\x06fromTs\x12\x13\n" +
 	"\x05to_ts\x18\x03 \x01(\x04R\x04toTs\"L\n" +
 	"\x0fListLogResponse\x129\n" +
-	"\tstretches\x18\x01 \x03(\v2\x1b.fairfeed.puller.v1.StretchR\tstretches\"\xc1\x01\n" +
+	"\tstretches\x18\x01 \x03(\v2\x1b.fairfeed.puller.v1.StretchR\tstretches\"\xd5\x01\n" +
 	"\x0eReadLogRequest\x125\n" +
 	"\astretch\x18\x01 \x01(\v2\x1b.fairfeed.puller.v1.StretchR\astretch\x12 \n" +
 	"\vestablished\x18\x02 \x01(\bR\vestablished\x12B\n" +
 	"\bpriority\x18\x03 \x01(\x0e2&.fairfeed.v1.SubscriptionSpec.PriorityR\bpriority\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"9\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04copy\x18\x05 \x01(\bR\x04copy\"9\n" +
 	"\x11DictionaryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\rR\x05bytes\"\xf5\x01\n" +
@@ -2109,7 +2128,7 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"lost_nodes\x18\x1e \x01(\rR\tlostNodes\x12;\n" +
 	"\tunchanged\x18F \x01(\v2\x1d.fairfeed.puller.v1.UnchangedR\tunchanged\x12\x16\n" +
 	"\x06copies\x18G \x03(\x12R\x06copies\x12\x1b\n" +
-	"\tcovers_ns\x18H \x01(\x03R\bcoversNsJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\x85\x03\n" +
+	"\tcovers_ns\x18H \x01(\x03R\bcoversNsJ\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b(\x10)\"\xa5\x03\n" +
 	"\rProbeResponse\x12%\n" +
 	"\x0elayout_version\x18\x03 \x01(\x04R\rlayoutVersion\x12\x18\n" +
 	"\aabreast\x18\a \x01(\bR\aabreast\x12\x16\n" +
@@ -2125,7 +2144,10 @@ const file_fairfeed_puller_v1_puller_proto_rawDesc = "" +
 	"\vresolved_ts\x18\x10 \x01(\x04R\n" +
 	"resolvedTs\x12\x12\n" +
 	"\x04late\x18\x12 \x01(\bR\x04late\x12\x12\n" +
-	"\x04slow\x18\x11 \x01(\bR\x04slowJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xb0\x04\n" +
+	"\x04slow\x18\x11 \x01(\bR\x04slow\x12\x1e\n" +
+	"\n" +
+	"endangered\x18\x13 \x01(\bR\n" +
+	"endangeredJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x04\x10\a2\xb0\x04\n" +
 	"\x06Puller\x12?\n" +
 	"\x04Open\x12\x1d.fairfeed.v1.SubscribeRequest\x1a\x18.fairfeed.puller.v1.Plan\x12M\n" +
 	"\tGetLayout\x12$.fairfeed.puller.v1.GetLayoutRequest\x1a\x1a.fairfeed.puller.v1.Layout\x12M\n" +
