@@ -102,8 +102,8 @@ type Keeper struct {
 	// otherBytes is the live traffic that is not the feed's, such as that of the streams which it merges.
 	otherBytes float64
 	// traffic is a running mean of that of both copies, as long as the one of a reading's bytes.
-	traffic                                                  float64
-	linkWait, pathWait, outboundWait, processorsFull, behind streak
+	traffic                                                                  float64
+	linkWait, pathWait, outboundWait, processorsWait, processorsFull, behind streak
 }
 
 // streak rises while something lasts, and falls twice as fast when it does not.
@@ -149,6 +149,8 @@ func (k *Keeper) Step(r Reading) {
 	pathFull := k.pathWait.reaches(bulkPatience, r.BulkWaitsForPath, 1) || r.PathFull
 	processorsFull := k.processorsFull.reaches(processorPatience, r.ProcessorsFull, weight)
 	outboundFull := k.outboundWait.reaches(bulkPatience, r.OutboundShare > linkShare, bulkWeight) || r.OutboundFull
+	// A copy that is cut short by the processors has left bulk work the least that it may, and spares no large stream the wait for a takeover.
+	crowdsOutBulk := k.processorsWait.reaches(bulkPatience, r.BulkWaitsForProcessors, 1) && k.lacks == capacity.CPU
 	// A puller that gains has room, and one that is no later than the others may only have a slow store.
 	late := r.Delay > health.Margin
 	behind := k.behind.reaches(behindPatience, late && !waking && r.Delay >= k.delay*9/10 && (r.Slow || r.Queued), 1)
@@ -168,7 +170,7 @@ func (k *Keeper) Step(r Reading) {
 	case processorsFull && len(k.held.Subtract(k.registered)) > 0: // Registering may be all that does not fit.
 		k.giveUp(capacity.CPU, k.held.Intersect(k.registered))
 		k.processorsFull, k.behind = 0, 0
-	case processorsFull:
+	case processorsFull || crowdsOutBulk:
 		k.giveUp(capacity.CPU, nil)
 	case outboundFull: // it could serve no more streams, and a copy that is ready would draw them
 		k.giveUp(capacity.OutboundLink, nil)
@@ -212,7 +214,7 @@ func (k *Keeper) measure(r Reading, linkFull bool) {
 }
 
 // processorRoom returns the most traffic of second copies that the processors have room for. Bulk work counts as
-// load, so none is taken up while streams catch up with all that is free. It is no reason to give one up.
+// load, so none is taken up while streams catch up with all that is free. It is no reason to give up a whole one.
 func (k *Keeper) processorRoom(r Reading) float64 {
 	if k.Cores == 0 || r.Cores == 0 {
 		return math.Inf(1)

@@ -25,7 +25,7 @@ type Pressure struct {
 	// These say that work which passes no gate does not fit.
 	LinkFull, PathFull, ProcessorsFull bool
 	// These say for what reads wait at their gate.
-	BulkWaitsForLink, BulkWaitsForPath bool
+	BulkWaitsForLink, BulkWaitsForPath, BulkWaitsForProcessors bool
 	// ReadsBegan says that reads have only just begun on a network without hiccups, so that a queue proves a full link.
 	ReadsBegan bool
 	// OutboundFull says that live streams alone do not fit the outbound link. OutboundShare is how much of it they take while sends wait for it, and otherwise 0.
@@ -83,6 +83,7 @@ func (g *Governor) Pressure() Pressure {
 		BulkWaitsForPath: readsWait && remote && newcomers < link.rate && time.Since(g.feeds.gaveWay) < forgetAfter,
 		LinkCapacity:     link.capacity, Bytes: link.use, LiveBytes: link.usualLive, FeedBytes: g.feeds.rate,
 	}
+	p.BulkWaitsForProcessors = readsWait && g.processors.scarce() && g.processors.rate < min(link.rate, newcomers)
 	if out := &g.outbound; out.scarce() && out.capacity > 0 && sendsWaitFor != "" && out.rate <= g.processors.rate {
 		p.OutboundShare = out.usualLive / out.capacity
 	}

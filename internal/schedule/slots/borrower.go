@@ -21,15 +21,16 @@ type borrower struct {
 	// wake is raised when there are tickets to start or news for the own lender.
 	wake wait.Signal
 
-	mu           sync.Mutex // guards the rest, and every backlog and link
-	nodes        map[uint64]*backlog
-	members      []string
-	aside        []string         // the members that are no homes
-	homes        []string         // the other members, if reachable; empty until members are known
-	links        map[string]*link // to every member, and always to self
-	starting     []*Ticket        // have a slot, and await the call of Start
-	standbysHeld bool
-	feedRates    map[uint64]uint64
+	mu        sync.Mutex // guards the rest, and every backlog and link
+	nodes     map[uint64]*backlog
+	members   []string
+	aside     []string         // the members that are no homes
+	homes     []string         // the other members, if reachable; empty until members are known
+	links     map[string]*link // to every member, and always to self
+	starting  []*Ticket        // have a slot, and await the call of Start
+	feedRates map[uint64]uint64
+	// standbysAllowed is how many more of their registrations may start.
+	standbysAllowed int
 	// loadsMessage has loads for the other pullers. It is replaced, never changed.
 	loads        map[uint64]load
 	loadsMessage *peerv1.NodeLoads
@@ -61,7 +62,7 @@ type backlog struct {
 }
 
 func newBorrower(self string, now func() time.Duration) *borrower {
-	b := &borrower{self: self, now: now, wake: wait.NewSignal(), nodes: make(map[uint64]*backlog), loadsMessage: &peerv1.NodeLoads{}}
+	b := &borrower{self: self, now: now, wake: wait.NewSignal(), nodes: make(map[uint64]*backlog), standbysAllowed: math.MaxInt, loadsMessage: &peerv1.NodeLoads{}}
 	b.links = map[string]*link{self: {addr: self, wake: b.wake, reachable: true}}
 	return b
 }
@@ -190,7 +191,7 @@ func (n *backlog) handOn(finished *Ticket, now time.Duration) {
 
 // holds reports whether a class's tasks must wait, whatever is free.
 func (n *backlog) holds(class queue.Class) bool {
-	return class == queue.Standby && n.borrower.standbysHeld || n.paced(class)
+	return class == queue.Standby && n.borrower.standbysAllowed == 0 || n.paced(class)
 }
 
 // use starts a lane's first task on a slot that the home granted. If it cannot, the next report gives the slot back.
@@ -209,6 +210,9 @@ func (n *backlog) start(t *queue.Task[*Ticket]) {
 	n.waiting.Take(t)
 	if n.wakes.note(t.Value, -1); t.Value.wakes {
 		n.wakes.allowed = max(n.wakes.allowed-1, 0)
+	}
+	if t.Class == queue.Standby {
+		n.borrower.standbysAllowed--
 	}
 	t.Value.startedAt, t.Value.outstanding = n.borrower.now(), uint16(min(n.registrations(), math.MaxUint16))
 	if t.Class.Registers() {

@@ -154,14 +154,14 @@ func (b *Broker) SetWire(node uint64, roundTrip, linkQueue time.Duration, satura
 	}
 }
 
-// HoldStandbys keeps standbys' registrations from starting, or lets them go on. Their catch-ups pass no gate.
-func (b *Broker) HoldStandbys(held bool) {
+// AllowStandbys sets how many of the standbys' registrations may start until the next call. Their catch-ups pass no gate.
+func (b *Broker) AllowStandbys(count int) {
 	b.borrower.mu.Lock()
 	defer b.borrower.mu.Unlock()
-	if b.borrower.standbysHeld == held {
+	wereHeld := b.borrower.standbysAllowed == 0
+	if b.borrower.standbysAllowed = count; wereHeld == (count == 0) {
 		return
 	}
-	b.borrower.standbysHeld = held
 	for _, n := range b.borrower.nodes {
 		if n.waiting.Len(queue.Standby) > 0 {
 			n.touch()

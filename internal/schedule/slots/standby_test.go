@@ -30,7 +30,7 @@ func TestStandbysTakeAThirdOfTheSlotsBesideAScanAndNoWindow(t *testing.T) {
 func TestStandbysThatAreHeldLeaveTheSlotsToOthersAndThenGoOn(t *testing.T) {
 	s := newStage(t, 2)
 	broker := Broker{borrower: s.b.borrower}
-	broker.HoldStandbys(true)
+	broker.AllowStandbys(0)
 	s.b.want(queue.Lane{Class: queue.Standby}, 10)
 	s.c.wantPages(2)
 	s.talk(s.b, s.c)
@@ -38,9 +38,26 @@ func TestStandbysThatAreHeldLeaveTheSlotsToOthersAndThenGoOn(t *testing.T) {
 	s.c.finishAll()
 	s.talk(s.b, s.c)
 	s.expect(0, 0, 0)
-	broker.HoldStandbys(false)
+	broker.AllowStandbys(10)
 	s.talk(s.b, s.c)
 	s.expect(0, 3, 0)
+}
+
+func TestOnlySoManyStandbysStartAsAreAllowed(t *testing.T) {
+	s := newStage(t, 2)
+	broker := Broker{borrower: s.b.borrower}
+	broker.AllowStandbys(0)
+	s.b.want(queue.Lane{Class: queue.Standby}, 20)
+	for _, left := range []int{15, 10, 5, 0} {
+		broker.AllowStandbys(5)
+		for range 10 {
+			s.talk(s.b)
+			s.b.finishAll()
+		}
+		if waiting := s.b.nodes[s.node].waiting.Len(queue.Standby); waiting != left {
+			t.Fatalf("%d wait, want %d", waiting, left)
+		}
+	}
 }
 
 func TestNoWindowWidensRightBehindALongCatchUp(t *testing.T) {
