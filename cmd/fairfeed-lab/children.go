@@ -32,6 +32,7 @@ func childCommands() []*cobra.Command {
 // thrifty makes a process of the store trade memory for CPU.
 func thrifty(serve func(context.Context, store.Config) error) func(context.Context, store.Config) error {
 	return func(ctx context.Context, config store.Config) error {
+		proc.MoveToHugePages()
 		proc.AdviseHugeHeap(256 << 20)
 		return serve(ctx, config)
 	}
