@@ -185,7 +185,7 @@ func (k *Keeper) Step(r Reading) {
 		k.giveUp(capacity.Memory, k.trimmed(room))
 	case r.Recovering || r.Queued || r.Owed || late:
 	case k.now >= max(k.restsUntil, k.nextLook) && (k.now-k.recoveredAt >= sampledAfter || k.limit() > ampleLink*r.LiveBytes):
-		k.takeUp(room)
+		k.takeUp(room, k.Registrations(r))
 	case k.reordered && len(k.held) > 0:
 		k.exchange()
 	}
@@ -292,8 +292,10 @@ func (k *Keeper) exchange() {
 func (k *Keeper) heldOf(set keys.Set) keys.Set   { return set.Intersect(k.held.Meeting(set.Span())) }
 func (k *Keeper) lackedOf(set keys.Set) keys.Set { return set.Subtract(k.held.Meeting(set.Span())) }
 
-func (k *Keeper) takeUp(room allowance) {
+// takeUp adds no more than can be registered until its next look, since each shard's route costs the processors too.
+func (k *Keeper) takeUp(room allowance, perTick int) {
 	var added keys.Set
+	room.atOnce = min(perTick, k.MaxShards) * int(time.Second/Tick)
 	added, k.lacks = k.fill(k.survey.Pieces, room, k.size, k.lackedOf)
 	if k.lacks == capacity.CPU && k.now-k.recoveredAt < calmAfter {
 		k.lacks = "" // it is too soon to say
@@ -318,7 +320,11 @@ func (k *Keeper) trimmed(room allowance) keys.Set {
 // fill takes in order the parts of pieces that fit beside used, and says what the others lack.
 func (k *Keeper) fill(pieces []Piece, room allowance, used Size, part func(keys.Set) keys.Set) (_ keys.Set, lacks capacity.Kind) {
 	var taken []keys.Range
+	before := used.Shards
 	for _, piece := range pieces {
+		if room.atOnce > 0 && used.Shards-before >= room.atOnce {
+			break
+		}
 		set := part(piece.keys)
 		with := used.plus(k.survey.Load.Of(set))
 		if short := room.lacks(with); short == "" {
@@ -338,6 +344,8 @@ type allowance struct {
 	bytes, bytesPerTraffic float64
 	// traffic is what the processors allow.
 	traffic float64
+	// atOnce, unless it is 0, is how many shards are enough for now.
+	atOnce int
 }
 
 func (a allowance) lacks(size Size) capacity.Kind {
