@@ -16,8 +16,8 @@ import (
 )
 
 // newOwner returns an archive that skips only deletes, and keeps its notes in stored.
-func newOwner(t *testing.T, stored *fairfeedv1.ArchiveNotes) *archive {
-	a := &archive{skips: sinkkind.Skips{Delete: true}, edit: func(edit func(*fairfeedv1.ArchiveNotes)) (*fairfeedv1.ArchiveNotes, error) {
+func newOwner(t *testing.T, stored *fairfeedv1.ArchiveNotes) *archivist {
+	a := &archivist{skips: sinkkind.Skips{Delete: true}, edit: func(edit func(*fairfeedv1.ArchiveNotes)) (*fairfeedv1.ArchiveNotes, error) {
 		edit(stored)
 		return proto.CloneOf(stored), nil
 	}}
@@ -110,11 +110,11 @@ func TestNothingCountsThatRanWhileItsTableWasNotFollowed(t *testing.T) {
 	stored := &fairfeedv1.ArchiveNotes{FormerRules: []*fairfeedv1.ArchiveNotes_Rules{
 		{UntilTs: 15, Tables: []string{"shop.*"}}, {UntilTs: 25, Tables: []string{"shop.*", "-shop.a"}},
 	}}
-	p := &pump{archive: newOwner(t, stored), tables: new(tables), rules: rules{routed: new(filter.Routed)}}
+	p := &pump{archivist: newOwner(t, stored), tables: new(tables), rules: rules{routed: new(filter.Routed)}}
 	p.tables.decoder.Store(sinktest.Listing(sinktest.Table(1, "a"), sinktest.Table(2, "b")).Decoder)
 	for ts, want := range map[uint64]string{10: "true true", 20: "false true", 30: "true true"} {
 		s := destination.Schema{TS: ts, Changes: commitsOf("1a> 2b>")[0]}
-		sinktest.Must(t, p.archive.judge(&s))
+		sinktest.Must(t, p.archivist.judge(&s))
 		deleteCounts := func(table int64) bool { return !p.skipsDelete(new(sinktest.Row(table, 1, "", ts))) }
 		if drops, deletes := fmt.Sprint(s.Changes[0].Removal != 0, s.Changes[1].Removal != 0), fmt.Sprint(deleteCounts(1), deleteCounts(2)); drops != want || deletes != want {
 			t.Errorf("at %d the drops count: %s, and the deletes: %s; want %s", ts, drops, deletes, want)

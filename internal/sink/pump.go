@@ -47,7 +47,7 @@ type pump struct {
 	rules     rules
 	scope     *scope
 	leftOut   *leftOut
-	archive   *archive
+	archivist *archivist
 
 	// epoch is that of the rows being written. The writer's goroutines may read it.
 	epoch atomic.Uint64
@@ -140,7 +140,7 @@ func (p *pump) enter(epoch uint64) error {
 	if err := p.flush(); err != nil {
 		return err
 	}
-	if err := cmp.Or(p.scope.readEtcd(), p.archive.read()); err != nil {
+	if err := cmp.Or(p.scope.readEtcd(), p.archivist.read()); err != nil {
 		return err
 	}
 	p.epoch.Store(epoch)
@@ -175,7 +175,7 @@ func (p *pump) preface(batch *client.Batch) error {
 		return nil
 	}
 	changed := destination.Schema{TS: p.reachedTS + 1, Changes: batch.TableChanges} // A checkpoint comes just below each.
-	err := p.archive.judge(&changed)
+	err := p.archivist.judge(&changed)
 	if err != nil {
 		return err
 	}
@@ -347,13 +347,13 @@ func (p *pump) write(changes iter.Seq[client.Change]) error {
 }
 
 func (p *pump) skipsDelete(c *client.Change) bool {
-	if p.rules.skips.Delete || !p.archive.mayPredateRules(c.CommitTS) {
+	if p.rules.skips.Delete || !p.archivist.mayPredateRules(c.CommitTS) {
 		return p.rules.skips.Delete
 	}
 	id, _, _ := row.SplitKey(c.Key)
 	table := p.tables.decoder.Load().Table(id)
 	database, name := p.rules.routed.Source(table.GetDatabase(), table.GetName())
-	return !p.archive.followed(database, name, c.CommitTS)
+	return !p.archivist.followed(database, name, c.CommitTS)
 }
 
 // waitError tells the end of a wait from the end of the stream.

@@ -135,9 +135,7 @@ func (r *trial) playSwaps() {
 	p.step("CREATE TABLE next LIKE a; INSERT next SELECT * FROM a; RENAME TABLE a TO former, next TO a; ALTER TABLE p PARTITION BY HASH (id) PARTITIONS 2")
 	p.pause() // The next owner knows of both.
 	p.ask("resume", "")
-	if !p.isKafka() {
-		delete(p.byTable, "p")
-	}
+	delete(p.byTable, "p")
 	p.step("DROP TABLE former; TRUNCATE p; INSERT p VALUES (1, 1)")
 
 	p.pause()
@@ -146,6 +144,14 @@ func (r *trial) playSwaps() {
 	p.ask("change", "--force --add-table "+p.database+".b")
 	p.ask("resume", "")
 	p.judge("a TRUNCATE of a table that was left out meanwhile")
+
+	p.purge("a")
+	p.judge("a delete")
+	p.pause()
+	p.run("CREATE TABLE next LIKE a; INSERT next SELECT * FROM a; RENAME TABLE a TO former, next TO a")
+	p.ask("seek", "--force --to now --snapshot")
+	p.ask("resume", "")
+	p.step("DROP TABLE former")
 }
 
 // playRotations gives each kept row's name and key to another table's row.

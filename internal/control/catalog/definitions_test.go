@@ -51,6 +51,10 @@ func (d *fakeDefinitions) CheckSkipped(context.Context, *Subscription, uint32, u
 	return d.stop
 }
 
+func (*fakeDefinitions) EachSkipped(context.Context, *Subscription, uint64, uint64, func([]*fairfeedv1.TableChange)) error {
+	return nil
+}
+
 func (d *fakeDefinitions) Renamed(context.Context, *Subscription, uint64, uint64, uint64, bool) (keys.Set, error) {
 	return d.renamed, d.err
 }

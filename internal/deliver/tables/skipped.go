@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
@@ -28,6 +29,19 @@ func (s *Service) Skipped(ctx context.Context, sub *catalog.Subscription, from, 
 	// A copy takes all of those steps as one, which may replace rows that none of them does alone.
 	asOne := a.scannedBy(leap(first, last, to)).Intersect(keysOf(first))
 	return a.scannedBy(commits...).Union(asOne).Union(a.undoneUpTo(sub.RewoundFrom(), commits)).Intersect(keysOf(last)), nil
+}
+
+// EachSkipped implements catalog.Definitions.
+func (s *Service) EachSkipped(ctx context.Context, sub *catalog.Subscription, from, to uint64, visit func([]*fairfeedv1.TableChange)) error {
+	e, err := s.excerpt(ctx, sub.Tables, nil, from, to)
+	if err != nil {
+		return err
+	}
+	for _, commit := range e.commits(from, to) {
+		changes, _ := commit.Unpacked().Effect(e.scope.Wanted) // A table that cannot be read still has its id and its name.
+		visit(changes)
+	}
+	return nil
 }
 
 // between returns the commits above from, and at or below to.

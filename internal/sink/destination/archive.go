@@ -6,24 +6,11 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
-	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/archive"
 )
 
 // Keeps reports whether the copy is an archive that keeps the rows which a schema change takes away.
-// An archive gives up rows only for a TRUNCATE or a DROP that it does not skip.
-func (p Part) Keeps(c *fairfeedv1.TableChange) bool {
-	switch {
-	case !p.Skips.Any():
-		return false
-	case c.Emptied && len(schema.Removed(c)) < len(schema.PhysicalIDs(c.Before)): // It reloads other partitions too.
-		return true
-	case c.Removal == fairfeedv1.TableChange_TRUNCATE:
-		return p.Skips.Truncate
-	case c.Removal == fairfeedv1.TableChange_DROP:
-		return p.Skips.Drop
-	}
-	return true
-}
+func (p Part) Keeps(c *fairfeedv1.TableChange) bool { return archive.Keeps(p.Skips, c) }
 
 // CheckSkips must precede every write to a destination that has recorded what it skips. A restore of etcd or an import
 // can bring back a URI from before the destination became an archive, and a mirror would delete the rows that it has kept.

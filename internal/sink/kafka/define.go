@@ -83,13 +83,17 @@ func (w *tableWriter) Define(s destination.Schema) error {
 		if err := w.checkWritable(defined); err != nil {
 			return err
 		}
-		if err := w.vacate(w.tables.Vacated(step, w.register.tables), defined); err != nil {
+		heirs := w.findHeirs(s.Changes)
+		if err := w.vacate(w.tables.Vacated(step, w.register.tables), defined, slices.Concat(slices.Collect(maps.Values(s.FormerIDs))...)...); err != nil {
 			return err
 		}
 		if err := w.emptyEventTopics(w.topicsOf(defined), nil); err != nil {
 			return err
 		}
 		if err := w.enter(defined); err != nil {
+			return err
+		}
+		if err := w.inherit(heirs); err != nil {
 			return err
 		}
 		return w.announce(told, false)
@@ -222,15 +226,15 @@ func (w *tableWriter) follow(topics []*description) error {
 	return err
 }
 
-// vacate deletes the rows of some ids, and then their entries. Those of defined may take their place.
-func (w *tableWriter) vacate(ids, defined []int64) error {
+// vacate deletes the rows of some ids, and then their entries. Those of defined may take their place. former is as in destination.Schema.
+func (w *tableWriter) vacate(ids, defined []int64, former ...int64) error {
 	if err := w.checkSeen(ids); err != nil {
 		return err
 	}
 	if len(ids) == 0 {
 		return w.commit()
 	}
-	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: row.Ranges(ids)}, BeforeTS: w.tables.TS + 1})
+	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: row.Ranges(slices.Concat(ids, former))}, BeforeTS: w.tables.TS + 1})
 	if err := w.purge(ids, b, w.findRekeyed(ids, defined)); err != nil {
 		return err
 	}

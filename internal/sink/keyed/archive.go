@@ -26,6 +26,8 @@ type holding struct {
 	Key     []string `json:"key"`
 	// TS is the latest place in the stream at which those were set.
 	TS uint64 `json:"ts,string"`
+	// Left is the place from which a list has last moved the rows. No schema change has told of that rename.
+	Left string `json:"left,omitempty"`
 	// MovingTo is set until the last of the rows is there.
 	MovingTo string `json:"moving_to,omitempty"`
 }
@@ -102,6 +104,17 @@ func without(names, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
 }
 
+// spareSwappedOut takes the removal from a DROP that may end a swap of which the catalog has no note, as after lost history.
+func (w *Writer) spareSwappedOut(changes []*fairfeedv1.TableChange) []*fairfeedv1.TableChange {
+	changes = slices.Clone(changes)
+	for i, c := range changes {
+		if h := w.holdings[w.homes[c.Before.GetId()]]; c.After == nil && h != nil && w.places[h.Left] != nil {
+			changes[i] = &fairfeedv1.TableChange{Before: c.Before, Emptied: true}
+		}
+	}
+	return changes
+}
+
 // findDisplaced returns the ids whose rows rehouse is about to move.
 func (w *Writer) findDisplaced(arrivals []arrival) (ids []int64) {
 	for _, h := range w.holdings {
@@ -124,6 +137,11 @@ func (w *Writer) rehouse(arrivals []arrival) error {
 			if err := w.move(place, *h); err != nil {
 				return err
 			}
+		}
+	}
+	for _, a := range arrivals {
+		if home := w.homeOf(a); a.change == nil && home != "" && home != a.place {
+			w.holdings[home].Left = home
 		}
 	}
 	for _, a := range arrivals {
@@ -167,7 +185,7 @@ func (w *Writer) holdingAfter(a arrival) *holding {
 	former := cmp.Or(w.holdings[a.place], new(holding))
 	columns := slices.Concat(without(former.Columns, columnNames(a.change.GetBefore().GetColumns())), columnNames(a.Columns))
 	h := &holding{
-		TableID: a.Id, SubscriptionID: w.part.ID, TS: former.TS,
+		TableID: a.Id, SubscriptionID: w.part.ID, TS: former.TS, Left: former.Left,
 		Columns: slices.Compact(slices.Sorted(slices.Values(columns))), Key: columnNames(keyColumns(a.Table.Table)),
 	}
 	if !slices.Equal(h.Columns, former.Columns) {

@@ -51,6 +51,7 @@ func (w *Writer) Define(s destination.Schema) error {
 			}
 		}
 	}
+	s.Changes = w.spareSwappedOut(s.Changes)
 	step, err := w.tables.Take(s)
 	if err != nil {
 		return err
@@ -127,10 +128,13 @@ func (w *Writer) followChange(s destination.Schema, defined, vacated []int64) er
 			reloaded[w.tableOf(c.After)] = true
 		}
 		home := w.homes[c.Before.GetId()]
-		if former := s.FormerIDs[c.Before.GetId()]; home != "" && len(former) > 0 {
+		if home == "" || w.part.Keeps(c) {
+			continue
+		}
+		if former := s.FormerIDs[c.Before.Id]; len(former) > 0 {
 			w.addSweep(home, row.Ranges(former), &sweep{TS: s.TS})
 		}
-		if home != "" && c.After == nil && !w.part.Keeps(c) {
+		if c.After == nil {
 			w.setHolding(home, nil)
 		}
 	}

@@ -155,8 +155,10 @@ func (s Seek) Plan(ctx context.Context, before subscription.Standing, env Env) (
 	if len(owed.Clear) > 0 || owed.Divided || owed.Reassigns || carriesRows {
 		shape.Editions = shape.Editions.With(owed)
 	}
+	notes := before.NotesAfterSeek(ctx, env.Definitions, s.Ts)
 	d.Build = func(e subscription.Standing) error {
 		d.Head, d.Positions = reaccept(e.Subscription, env.Now), s.positions(e, shape, alsoOwed, heard)
+		d.Head.ArchiveNotes = cmp.Or(notes, d.Head.ArchiveNotes)
 		if s.Snapshot || e.Lost { // Any other seek goes on with a copy that a loss may have spoilt.
 			d.Head.LastShardId = env.LastShardID
 		}

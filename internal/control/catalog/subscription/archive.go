@@ -2,6 +2,7 @@ package subscription
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -9,6 +10,7 @@ import (
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
+	"github.com/fairfeed/fairfeed/internal/tidb/archive"
 )
 
 // maxNoteBytes bounds an archive's former rules, and likewise its notes of tables, since each takeover rewrites the head.
@@ -27,6 +29,26 @@ func (s *Subscription) NoteFormerRules(next *catalogv1.Head, safepoint uint64) {
 	notes.FormerRules = append(notes.FormerRules, &fairfeedv1.ArchiveNotes_Rules{UntilTs: next.AcceptTs, Tables: s.Tables})
 	TrimArchiveNotes(notes)
 	next.ArchiveNotes = notes
+}
+
+// NotesAfterSeek returns an archive's with those of the DDLs that a seek skips, or nil if it adds none.
+// A seek with a snapshot must work when the definitions cannot be read, so it then adds none.
+func (e Standing) NotesAfterSeek(ctx context.Context, tables Definitions, ts uint64) *fairfeedv1.ArchiveNotes {
+	from, skips := e.Progress.Slowest().TS, sinkkind.SkipsOf(e.Head.Spec.Sink)
+	if tables == nil || ts <= from || !skips.Any() || skips.Truncate && skips.Drop {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefinitionsPatience)
+	defer cancel()
+	notes := cmp.Or(proto.CloneOf(e.Head.ArchiveNotes), new(fairfeedv1.ArchiveNotes))
+	err := tables.EachSkipped(ctx, e.Subscription, from, ts, func(changes []*fairfeedv1.TableChange) {
+		archive.Note(notes, skips, changes)
+		TrimArchiveNotes(notes)
+	})
+	if err != nil || proto.Size(notes) == 0 {
+		return nil
+	}
+	return notes
 }
 
 // TrimArchiveNotes forgets the oldest of what does not fit, so that the archive can only keep more. notes may be nil.

@@ -27,6 +27,8 @@ type Definitions interface {
 	Picked(ctx context.Context, rules []string, from, to uint64) (keys.Set, error)
 	// Skipped returns the keys that a stream of sub would clear or scan for the DDLs and imports above from, and up to to.
 	Skipped(ctx context.Context, sub *Subscription, from, to uint64) (keys.Set, error)
+	// EachSkipped visits the schema changes of sub's tables above from, and up to to, one commit at a time.
+	EachSkipped(ctx context.Context, sub *Subscription, from, to uint64, visit func([]*fairfeedv1.TableChange)) error
 	// CheckSkipped fails as a part's stream would, if a DDL above its position and up to ts would stop that.
 	CheckSkipped(ctx context.Context, sub *Subscription, part uint32, ts uint64) error
 	// Renamed returns the keys whose rows a copy of some time from from to to misplaces, if it matches the tables at ts by their names.
