@@ -102,8 +102,14 @@ func (c *jsonCopy) redefine(table *fairfeedv1.Table, former *jsonTable, dropped 
 
 func (c *jsonCopy) alter(schema encoding.Schema) {
 	before, changes := maps.Clone(c.tables), make([]fairfeedv1.TableChange, len(schema.Changes))
-	if schema.Tables != nil && !c.isArchive {
+	if schema.Tables != nil {
 		clear(c.tables)
+	}
+	if schema.Tables != nil && c.isArchive { // It goes by names, so no table's id may stand for another.
+		for i, table := range slices.Collect(maps.Values(before)) {
+			c.tables[-1-int64(i)] = table
+		}
+		clear(before)
 	}
 	for _, text := range schema.Tables {
 		table := new(fairfeedv1.Table)
