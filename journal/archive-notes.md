@@ -8,7 +8,7 @@
 
 | Option | Verdict |
 |---|---|
-| **The subscription's head, written by the driver** | Chosen. One rule in `sink/archive.go` serves every kind. Exports have the notes, and an archive replays from an export's position, which makes the later ones again |
+| **The subscription's head, written by the driver** | Chosen. One rule, in `tidb/archive` and `sink/archive.go`, serves every kind. Exports have the notes, and an archive replays from an export's position, which makes the later ones again |
 | Each destination | A webhook stores nothing, and the others would each need the rule |
 | The list of tables | Only commands write it, and only rules that withhold have a full one |
 | Positions | Legs make them, and a seek loses them |
@@ -21,7 +21,8 @@ The notes have 64 KiB for tables, which is about 4,000, and as much for rules. T
 The first table to take a name decides. One that is renamed to it has displaced the former. One that is created there has not, so the `DROP` of a rotated log still counts.
 An exchanged partition is no former one, since its id lives on in another table, whose rows a `clear` would take.
 
-A seek that skips a swap leaves no note. A replica still knows of that swap by its tables' names, and so keeps its own record.
+A seek notes the DDLs that it skips, by the same code. The first version left that out, and the next `DROP` took the rows that Redis had moved with their table.
+A seek over lost history cannot, and a subscription that is created again has no notes. Replicas, Redis and OpenSearch still know such a swap by their own tables' names, and so keep their own record.
 
 ## Redis and OpenSearch
 

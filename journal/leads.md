@@ -11,7 +11,9 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Sinks
 
-- A replica does not record its store. So `adopt=true` takes the table of another store's paused subscription, if this store has had one of the same name.
+- An archive in files, in Kafka or behind a webhook [knows of no swap](archive-notes.md) in history that it has lost, or from before the upgrade. A later `DROP` of the former table counts, if it is not skipped.
+- The readers of an archive in files give each key's last row. So once a column is withheld, the values that live rows had in it are only in the earlier files.
+- If no rule has the former table, the next of its name goes on in its place in every archive, and replaces its rows of the same keys. Nothing tells such a rotation from an online schema change.
 
 ## Following the store
 
@@ -88,7 +90,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## PostgreSQL and files
 
-- A replica's table gets its delete trigger only after a commit, and a minute later if it is locked. A `DELETE` before then is left to the samples and the audit. That may be why the test of a restored replica, which tripped the trigger, failed only in whole runs.
 - Seen once: a table of two parts read as whole while it still had keys that had been removed. [A fault that fits](bugs/removed-keys-still-come.md) was mended, but the run never repeated.
 - Seen: a process audits one slice at a time, and a slice obeys its subscription's `--scan-rate`. With four replicas at 150 rows a second, 1,600 changed rows in each were still unreported after over two minutes. One such replica should delay the audits of all the others in its process.
 - Seen once: a bucket that failed now and then was left with a `.fairfeed-check-*` file.
@@ -143,8 +144,6 @@ Stalls and tests:
 Widening in MySQL and MariaDB:
 
 - A virtual `ascii` or `utf8` column over a `utf8mb4` one has a `?` for what it lacks. A TiDB whose checks are switched off may show the text. Neither its rows nor its definitions say which it does, so only a real TiDB can settle this.
-- Seen: `FIELD(widened, wider, …)` gives 1 where the stand-in's source and `f4bab5e9` give 2. MySQL 8.4 compares by the first argument's collation there, so a column that gives way changes the answer. It was left, since whether TiDB and MariaDB do as MySQL does was not checked.
-- A widened column [gives way to other columns](bugs/widening-changes-which-collation-wins.md), but not to a `CAST(… AS CHAR)`, so a virtual column that compares the two may change its values. Seen: MySQL will not widen `a` in `concat(a, b) = cast(… as binary)` if `b` is `utf8mb4_general_ci`, and the row is refused.
 
 ## Seen, and tried again
 

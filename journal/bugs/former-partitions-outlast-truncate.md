@@ -2,7 +2,7 @@
 
 **Found by** the tests of [the archives' rule](../archives-keep-everything.md).
 
-**How it showed.** An archive does not skip `truncate`. A table was repartitioned and later truncated. The readers of files still gave the rows of its former partitions, and so did Redis and OpenSearch.
+**How it showed.** An archive does not skip `truncate`. A table was repartitioned and later truncated. The readers of files still gave the rows of its former partitions, and so did Redis, OpenSearch and Kafka.
 
 **Cause.** A repartitioning is no removal, so the former partitions' rows count as kept. A later removal names only the partitions of its own time, and nothing joined the earlier ones to the table.
 

@@ -10,7 +10,7 @@ With other pairs of collations, MySQL and MariaDB refused the widening, and so t
 **Fix.** The sink reads each virtual column's and index's expression for the places where columns meet. A widened column that gives way at the source gets a `COLLATE` there, with the collation that wins.
 We first left that out where the winner had the widened column's own collation. MySQL then refused `concat(a, b) = concat(c, c)`.
 
-Only columns count as winners, so a widened column still outranks a `CAST(… AS CHAR)`. And if the result of a meeting is compared with bytes, the server may still refuse. Both are [leads](../leads.md).
+Only columns count as winners, so a widened column still outranks a `CAST(… AS CHAR)`. And if the result of a meeting is compared with bytes, the server may still refuse. Such forms are [now left out](widening-changes-virtual-values.md).
 
 **Cost.** A table that was widened already, and has such an expression, is altered once more.
 

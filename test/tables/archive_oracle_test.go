@@ -1,12 +1,15 @@
 package tables
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // The oracle of an archive that skips only deletes. Whenever it shows a watermark:
@@ -157,15 +160,21 @@ func (r *trial) playSwaps() {
 // playRotations gives each kept row's name and key to another table's row.
 func (r *trial) playRotations() {
 	p := r.beginPurges()
-	if p.isKafka() {
-		r.t.Skip("its records stay under the name that they were written with")
-	}
 	p.purge("a", "b", "p")
 	p.judge("a delete")
 	if !p.adopts() { // A replica's renames are the same as a mirror's.
 		p.failEachCall()
 	}
+	earlier := len(r.wrong)
 	p.step("RENAME TABLE a TO rotated; CREATE TABLE a LIKE b; INSERT a (id, n) VALUES (501, 1); RENAME TABLE p TO p_2026")
+	if p.isKafka() {
+		var lost error
+		if len(r.wrong) > earlier {
+			lost, r.wrong = errors.New(r.wrong[earlier]), r.wrong[:earlier]
+		}
+		testtool.KnownIssue(r.t, "rotated-table-overwrites-kept-records", lost)
+		return
+	}
 	delete(p.byTable, "p")
 	p.step("RENAME TABLE rotated TO aside, b TO rotated, aside TO b; INSERT b (id, n) VALUES (502, 1); INSERT rotated (id, n) VALUES (501, 1); DROP TABLE p_2026")
 }
