@@ -1166,6 +1166,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [The end of a restore took live tables and partitions out of a stream](restores-end-drops-live-tables.md)
 - [`create --wait` returned while a restore was filling a table](wait-returns-during-restore.md)
 - [A split batch could have a watermark past an import's start](shed-batch-passes-import.md)
+- [A search for tables' rows that outlasted the history proved nothing](long-search-keeps-no-witness.md)
 
 ### Verifying a copy
 

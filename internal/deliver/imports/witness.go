@@ -58,10 +58,11 @@ func (w *Watcher) findWitnesses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rows, unreadID, unread := w.config.someRows(ctx, now, *w.witnesses.Load())
-	homes, err := w.config.homes(ctx, now)
-	if err != nil {
-		rows, unreadID, unread = nil, leastID, err
+	// The names come first, since the rows of many tables can take longer than the store keeps them.
+	homes, unread := w.config.homes(ctx, now)
+	rows, unreadID := map[int64]string(nil), int64(leastID)
+	if unread == nil {
+		rows, unreadID, unread = w.config.someRows(ctx, now, *w.witnesses.Load())
 	}
 	call, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()

@@ -37,3 +37,16 @@ func TestATableIsReadOnFromItsWitness(t *testing.T) {
 		t.Error("a new table has no witness")
 	}
 }
+
+func TestWitnessesAreKeptThoughTheirSearchOutlastsTheHistory(t *testing.T) {
+	s := newSite(t)
+	s.stop()
+	s.fill(target, s.pass(0))
+	s.config.FirstRow = func(ctx context.Context, span keys.Range, ts uint64, keyOnly bool) (key, value []byte, _ error) {
+		s.safepoint.Store(s.pass(0))
+		return s.firstRow(ctx, span, ts, keyOnly)
+	}
+	if err := s.findWitnesses(t.Context()); err != nil || (*s.witnesses.Load())[target].key != rowOf(target) {
+		t.Errorf("the witnesses are %v: %v", *s.witnesses.Load(), err)
+	}
+}
