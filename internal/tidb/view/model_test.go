@@ -731,6 +731,8 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent table is renamed to a shadow table's name":   525,
 		"a listed table has a shadow table's name":           firstMovingSeed + 124,
 		"a flashback brings back a column, which is renamed": firstRichSeed + 2564,
+		"later names leave a version no column":              firstMovingSeed + 5006807,
+		"a table gets a partition outside the rules":         5002363,
 		"a new table has a leftover's name":                  firstRichSeed + 33064,
 		"a table gets a shadow's terms behind a stop":        firstRichSeed + 21595,
 	} {

@@ -176,8 +176,16 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 	} else if next != nil {
 		narrow(next, asAltered)
 	} else if v.namesake != nil { // Statuses name what a replay lacks, and so cannot tell the two apart.
-		f.isExcluded = s.fateOf(v.namesake).isExcluded
-		narrow(v.namesake, asCopied)
+		theirs, columns := s.fateOf(v.namesake), columnNames(v.table)
+		f.isExcluded = theirs.isExcluded
+		for _, name := range columns {
+			f.hidden[name] = theirs.hidden[name]
+		}
+		for _, test := range theirs.tests {
+			if tested := (view{table: v.namesake.table, rules: []*rule{test}}).tested(); within(columnNames(&fairfeedv1.Table{Columns: tested}), columns) {
+				f.tests = append(f.tests, test.before(v.namesake.table, v.table, asCopied))
+			}
+		}
 	}
 	if v.replacement != nil {
 		f.isExcluded = f.isExcluded || s.fateOf(v.replacement).isExcluded

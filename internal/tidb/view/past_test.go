@@ -225,8 +225,8 @@ func TestOrdinaryDDLOfATableWithAToolsNameStopsNoStream(t *testing.T) {
 }
 
 func TestANarrowingHoldsForADroppedTableOfThatName(t *testing.T) {
-	steps := stepsOf("> 1 t a ssn; 1 t a ssn >; > 2 t a ssn; 2 t a ssn > 2 t a tax")
-	if sent, lacks := sentAt(must(played("", steps, "1 !tax")), steps, 1); sent != "t(a)" || lacks != "shop.t.ssn" {
+	steps := stepsOf("> 1 t a ssn b; 1 t a ssn b >; > 2 t a ssn pin; 2 t a ssn pin > 2 t a tax pin")
+	if sent, lacks := sentAt(must(played("", steps, "1 !tax, !pin")), steps, 1); sent != "t(a b)" || lacks != "shop.t.ssn" {
 		t.Errorf("it sends %q, and lacks %q", sent, lacks)
 	}
 }

@@ -62,7 +62,8 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
 	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
 	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed
-	if isRenamedOut || v.entry.Waits != "" && (m.before.sent || replaces || isRecovered) {
+	isCopied := m.before.sent || m.before.allowed && v.previous != nil && v.previous.lost != ""
+	if isRenamedOut || v.entry.Waits != "" && (isCopied || replaces || isRecovered) {
 		v.stop.waits, v.stop.retests = true, v.stop.retests || v.entry.Waits == conditionMoved
 	}
 	// Behind a stop, no stream can say that a rename leaves out a column too.
@@ -157,7 +158,8 @@ func (s *resolver) checkPast() error {
 		v := s.ended[i]
 		if is := s.rules.At(v.until - 1).of(v.table); is.sent {
 			_, had := s.Former.At(v.until - 1).of(v.table).narrowed()
-			if _, err := is.narrowed(); err != nil && had == nil {
+			_, stop := is.narrowed()
+			if _, err := s.rules.byName(v.table).narrowed(); err != nil && stop != nil && had == nil {
 				return fmt.Errorf("as it was at the position or since, %w; or first seek to now with a snapshot", err)
 			}
 		}
