@@ -298,3 +298,18 @@ func TestOnlyAnAnswerTakesAConditionToAnotherColumn(t *testing.T) {
 		}
 	}
 }
+
+// With --renames=drop, a table that is renamed off the list and back has been away. It stops the stream, and a seek is no answer.
+func TestATableThatComesBackToTheListWaitsThroughASeek(t *testing.T) {
+	spec, steps := specOf("|a = 1"), stepsOf("> 1 t a; 1 t a > 1 u a; 1 u a > 1 t a")
+	spec.DropsRenamed = true
+	rules := must(resolve(spec, Command{}, steps[0]))
+	if rules.Check(steps[1]) != nil || rules.Check(steps[2]) == nil {
+		t.Error("it must stop at just the second rename")
+	}
+	spec.List = must(rules.Resolve(TrailOf(append(trailOf(steps, 2), Step{TS: 4})...), Command{Former: rules, CheckedTS: 2})).List
+	tables := []*fairfeedv1.Table{steps[2].Changes[0].After}
+	if status := must(Parse(spec)).Status(tables, among(tables)); len(status.Waiting) != 1 {
+		t.Errorf("after the seek its status is %+v", status)
+	}
+}
