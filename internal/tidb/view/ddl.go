@@ -192,6 +192,11 @@ func (r *Rules) pass(from view, to *fairfeedv1.Table, entry *catalogv1.ListedTab
 		if as := leftOut[strings.ToLower(origin.Name)]; as != "" && !from.keysOnly {
 			addAlias(entry, column.Name, as)
 		}
+		for _, alias := range from.entry.Aliases { // It may be left out under its own name too, and a command may end just that.
+			if strings.EqualFold(alias.Column, origin.Name) && from.excludes(alias.As) {
+				addAlias(entry, column.Name, alias.As)
+			}
+		}
 	}
 }
 

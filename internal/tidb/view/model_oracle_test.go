@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -151,7 +152,7 @@ func (m *model) markAfter(former modelRules) {
 			if v.life != 0 && (v.life != t.life || v.tenant != tenant) {
 				v.movedTS = m.now()
 			}
-			if lender := m.findLife(m.now()-1, v.life); v.life != t.life && m.states[m.now()].isExchange && lender != nil &&
+			if lender := m.findLife(m.now()-1, v.life); v.life != t.life && m.states[m.now()].what == "exchange" && lender != nil &&
 				len(m.spec.withholds(place{table: lender.fullName(), column: column, tenant: tenant})) > 0 {
 				v.lentTS = m.now()
 			}
@@ -203,12 +204,17 @@ func (m *model) markPast(former modelRules) {
 				continue
 			}
 			now := m.findLife(m.now(), t.life)
+			for life := t.life; (now == nil || isModelTools(now.fullName())) && m.heirs[life] != 0 && m.flashbackTS <= ts && !isModelTools(t.fullName()); life = m.heirs[life] {
+				now = m.findLife(m.now(), m.heirs[life])
+			}
 			t.cells(func(column string, tenant, value int64) {
 				at := place{table: t.fullName(), column: column, tenant: tenant}
 				// A list or a condition means the columns that have those names now.
 				isSecret := slices.ContainsFunc(newly(at), func(kind string) bool { return kind == "table" || kind == "column" || m.oddTS[t.life] <= ts })
 				if !isSecret && now != nil && !m.movesTenant && !isModelTools(now.fullName()) {
-					isSecret = len(newly(place{table: now.fullName(), column: lastNames[fmt.Sprint(t.life, t.column(column).Comment)], tenant: tenant})) > 0
+					same := t.column(column).Comment
+					last := cmp.Or(lastNames[fmt.Sprint(now.life, same)], lastNames[fmt.Sprint(t.life, same)])
+					isSecret = len(newly(place{table: now.fullName(), column: last, tenant: tenant})) > 0
 				}
 				if at.since, at.until = ts, ts+1; isSecret {
 					m.values[value].places = append(m.values[value].places, at)
@@ -285,9 +291,90 @@ func (m *model) publishSinceStop(now *modelTable, from uint64) {
 
 // observe notes what a stream that keeps up gets, until it stops. That must have every table which it had, or which the rules permit.
 func (m *model) observe() {
-	for m.observedTS < m.now() && m.rules.Check(m.states[m.observedTS+1].step) == nil {
+	for m.observedTS < m.now() {
+		if stop := m.rules.Check(m.states[m.observedTS+1].step); stop != nil {
+			m.checkStop(m.observedTS+1, stop)
+			return
+		}
 		m.observedTS++
 		m.checkPresent(m.observedTS)
+	}
+}
+
+// isOrdinary reports whether a commit leaves each value under its table's and its column's name, or else only drops it.
+func (m *model) isOrdinary(ts uint64) bool {
+	state := m.states[ts]
+	switch state.what {
+	case "alter":
+		before, after := columnNames(state.step.Changes[0].Before), columnNames(state.step.Changes[0].After)
+		return slices.Equal(before, after) || len(before) != len(after)
+	case "rename", "swap", "exchange", "recover", "flashback":
+		return len(state.step.Changes) == 0
+	}
+	return true
+}
+
+// checkStop fails if a stream stops for no reason.
+func (m *model) checkStop(ts uint64, stop error) {
+	changes, isPlain := m.states[ts].step.Changes, len(m.statusAt(ts-1).Inherited) == 0
+	leaves, hasRules, isTools := false, strings.Contains(fmt.Sprint(m.spec.Columns), "!t*"), false // That leaves out tenant too.
+	for _, c := range changes {
+		for _, table := range []*fairfeedv1.Table{c.Before, c.After} {
+			name := table.GetDatabase() + "." + table.GetName()
+			isTools = isTools || isModelTools(name)
+			hasRules = hasRules || !m.sentLives[m.lifeOf(table, ts)] || slices.ContainsFunc(table.GetColumns(), func(column *fairfeedv1.Column) bool {
+				return len(m.spec.withholds(place{table: name, column: column.Name})) > 0
+			})
+		}
+		leaves = leaves || c.Before != nil && c.After != nil && nameOf(c.Before) != nameOf(c.After)
+	}
+	switch what := m.states[ts].what; {
+	case m.isOrdinary(ts) && (!isTools || what != "truncate" && what != "repartition"),
+		what == "alter" && isPlain && !hasRules && !isTools,
+		!m.spec.needsList() && !leaves && !m.rules.Narrows() && !m.spec.StopsAtSwaps:
+		m.failf("at %d, it stops for no reason: %v", ts, stop)
+	}
+}
+
+// lifeOf returns that of a table just before or at ts.
+func (m *model) lifeOf(table *fairfeedv1.Table, ts uint64) int64 {
+	for _, t := range slices.Concat(m.states[ts-1].tables, m.states[ts].tables) {
+		if t.Id == table.GetId() {
+			return t.life
+		}
+	}
+	return 0
+}
+
+// sending describes what a stream that opens now gets of each table.
+func (m *model) sending() map[string]string {
+	sent := make(map[string]string)
+	for _, t := range m.tables() {
+		if v := m.rules.At(m.now()).of(t.Table); v.sent {
+			sent[t.fullName()] = v.describe()
+		}
+	}
+	return sent
+}
+
+// checkPrinted takes a command that has passed no stop. It must print just the tables of which it sends something else, and a seek none.
+func (m *model) checkPrinted(before map[string]string, resolved Resolution, isSeek bool) {
+	after, printed := m.sending(), make(map[string]bool)
+	for _, line := range slices.Concat(resolved.NewlySent, resolved.LeftOut) {
+		isAboutOthers := slices.ContainsFunc([]string{"before this command", "a tool's name", "that is sent", lastChanges}, func(end string) bool {
+			return strings.HasSuffix(line, end)
+		})
+		if name := printedName(line); !isAboutOthers && before[name] == after[name] {
+			m.failf("it prints %q, and sends the same", line)
+		} else if !isAboutOthers {
+			printed[name] = true
+		}
+	}
+	for _, t := range m.tables() {
+		name := t.fullName()
+		if before[name] != after[name] && (isSeek || !printed[name] && (after[name] != "" || m.spec.follows(name))) {
+			m.failf("it sends %q, and not %q, in silence", after[name], before[name])
+		}
 	}
 }
 

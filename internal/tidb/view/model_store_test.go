@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -111,8 +110,8 @@ func (t *modelTable) rewrite(ids map[int64]int64) {
 type modelState struct {
 	tables []*modelTable
 	step   Step
-
-	isExchange bool
+	// what is the kind of commit, as the log has it.
+	what string
 }
 
 type modelStore struct {
@@ -222,10 +221,11 @@ func (s *modelStore) commitAll(what string, tables []*modelTable) {
 	for _, c := range step.Changes {
 		s.noteKind(what, c, slices.Concat(tables, s.tables()))
 	}
+	s.states = append(s.states, modelState{tables, step, what})
 	for _, c := range step.Changes {
 		what += fmt.Sprintf("; %s > %s", sketchOf(c.Before), sketchOf(c.After))
 	}
-	s.states, s.log = append(s.states, modelState{tables, step, strings.HasPrefix(what, "exchange")}), append(s.log, fmt.Sprint(step.TS, " ", what))
+	s.log = append(s.log, fmt.Sprint(step.TS, " ", what))
 }
 
 func (s *modelStore) noteKind(what string, c *fairfeedv1.TableChange, tables []*modelTable) {
@@ -279,6 +279,9 @@ func (s *modelStore) alter(t *modelTable) {
 		}
 	} else {
 		s.alterColumn(t)
+	}
+	for i, column := range t.Columns {
+		column.Position = uint32(i)
 	}
 	if !proto.Equal(t.Table, s.findLife(s.now(), t.life).Table) || !s.isRich {
 		s.commit("alter", nil, t)

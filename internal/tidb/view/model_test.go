@@ -62,6 +62,8 @@ type model struct {
 	hasWaited map[string]bool
 	// narrowedTS has by life when a command last printed that it sends less of a table.
 	narrowedTS map[int64]uint64
+	// heirs has by life the table that a tool has put in one's place.
+	heirs map[int64]int64
 
 	spec  modelRules
 	specs []modelRules
@@ -148,6 +150,9 @@ func (m *model) create(like *modelTable, name string) *modelTable {
 		source := pick(&m.modelStore, t.ownColumns()).Name
 		t.addColumn(generatedName, m.now()).GeneratedExpression = source
 	}
+	for i := 0; like != nil && i < len(like.ownColumns()); i++ {
+		t.ownColumns()[i].Comment = like.ownColumns()[i].Comment
+	}
 	if m.drawName(t); name != "" {
 		t.Database, t.Name, _ = strings.Cut(name, ".")
 	}
@@ -179,6 +184,7 @@ func (m *model) onlineAlter() {
 	old, shadow := m.find(t.fullName()).clone(), m.find(shadowName).clone()
 	old.Name, shadow.Name = oldName, t.Name
 	m.commit("swap", nil, old, shadow)
+	m.heirs[old.life] = shadow.life
 	if m.mark(); m.IntN(3) > 0 {
 		m.commit("drop", m.find(old.fullName()))
 	}
@@ -313,7 +319,11 @@ func (m *model) effects(step Step, turned []int64) (effects []*fairfeedv1.TableC
 		effect.Snapshot = effect.After != nil && (effect.Before == nil || c.Replaced ||
 			!slices.Equal(schema.PhysicalIDs(c.Before), schema.PhysicalIDs(c.After)) ||
 			len(c.Before.Columns) == len(c.After.Columns) && !slices.EqualFunc(c.Before.Columns, c.After.Columns, sameID))
-		if m.rules.RewoundFrom(m.seekTS).At(step.TS).Amend(effect); effect.Before != nil || effect.After != nil {
+		mayScan := effect.Snapshot || effect.Before == nil || slices.Contains(turned, effect.After.GetId()) || !m.isOrdinary(step.TS)
+		if m.rules.RewoundFrom(m.seekTS).At(step.TS).Amend(effect); effect.Snapshot && !mayScan {
+			m.failf("at %d, it scans %s for no reason", step.TS, c.After.Name)
+		}
+		if effect.Before != nil || effect.After != nil {
 			effects = append(effects, effect)
 		}
 	}
@@ -353,6 +363,12 @@ func (m *model) readTo(to uint64) error {
 		}
 		scanned := make(map[int64]bool)
 		for _, c := range visible {
+			if m.spec.StopsAtSwaps && c.Before == nil && step.TS > max(m.position, m.rules.SettledTS()) &&
+				slices.ContainsFunc(visible, func(other *fairfeedv1.TableChange) bool {
+					return other.Before != nil && nameOf(other.Before) == nameOf(c.After)
+				}) {
+				m.failf("at %d, it passes a swap of %s", step.TS, c.After.Name)
+			}
 			if scanned[c.After.GetId()] = c.Snapshot; c.After == nil && step.TS > m.rules.SettledTS() {
 				m.checkDrop(step, c.Before)
 			}
@@ -440,8 +456,15 @@ func (m *model) command(given Spec, from uint64) error {
 	}
 	m.log = append(m.log, fmt.Sprintf("   from %d to %d, command %q %q %q %q: %q %q %q %v",
 		m.position, from, given.Tables, given.Columns, given.Where, given.NewTables, resolved.NewlySent, resolved.NewlyWaiting, resolved.LeftOut, err))
-	if err != nil {
+	isCalm := m.rules != nil && m.observedTS == m.now() && start <= command.CheckedTS
+	if err != nil && isCalm && (isSeek || strings.Contains(err.Error(), "dropped from")) {
+		m.failf("it is refused, although no stream has stopped: %v", err)
+	} else if err != nil {
 		return err
+	}
+	var sent map[string]string
+	if isCalm {
+		sent = m.sending()
 	}
 	if isSeek && !resolved.HistoryLost && len(resolved.NewlySent) > 0 {
 		m.failf("a seek sends more")
@@ -450,7 +473,9 @@ func (m *model) command(given Spec, from uint64) error {
 	m.listsGenerated = m.listsGenerated || strings.Contains(fmt.Sprint(spec.Columns), ", "+generatedName)
 	m.store(spec, resolved.List)
 	m.spec.ts, m.read = m.now(), make(map[[2]uint64]bool)
-	m.specs = append(m.specs, m.spec)
+	if m.specs = append(m.specs, m.spec); isCalm {
+		m.checkPrinted(sent, resolved, isSeek)
+	}
 	for _, line := range resolved.LeftOut {
 		if t := m.find(printedName(line)); t != nil && strings.Contains(line, ": the ") {
 			m.narrowedTS[t.life] = m.now()
@@ -664,7 +689,7 @@ func (m *model) run() {
 // playScript returns how a history fails, if it does.
 func playScript(seed uint64, script *script, counts map[string]int) (failed failure) {
 	m := &model{seed: seed, script: script, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
-	m.owed, m.answered = make(map[[2]uint64]bool), make(map[[2]uint64]string)
+	m.owed, m.answered, m.heirs = make(map[[2]uint64]bool), make(map[[2]uint64]string), make(map[int64]int64)
 	m.sentLives, m.hasWaited, m.narrowedTS = make(map[int64]bool), make(map[string]bool), make(map[int64]uint64)
 	m.oddTS, m.droppedColumnTS, m.flashbacks = make(map[int64]uint64), make(map[int64]uint64), make(map[uint64]bool)
 	m.source, m.movesTenant, m.isRich = rand.NewPCG(seed, 59), seed >= firstMovingSeed && seed < firstRichSeed, seed >= firstRichSeed
@@ -731,6 +756,8 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent table is renamed to a shadow table's name":   525,
 		"a listed table has a shadow table's name":           firstMovingSeed + 124,
 		"a flashback brings back a column, which is renamed": firstRichSeed + 2564,
+		"a tool has exchanged two names before the position": firstRichSeed + 102929,
+		"a column is left out under two names":               firstRichSeed + 104032,
 		"later names leave a version no column":              firstMovingSeed + 5006807,
 		"a table gets a partition outside the rules":         5002363,
 		"a new table has a leftover's name":                  firstRichSeed + 33064,

@@ -190,8 +190,30 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 	if v.replacement != nil {
 		f.isExcluded = f.isExcluded || s.fateOf(v.replacement).isExcluded
 		hide(v.replacement, asCopied)
-		follow(cmp.Or(v.shadowBefore(), v.replacement), asCopied)
+		first := v.shadowBefore()
+		if follow(cmp.Or(first, v.replacement), asCopied); first != nil && first.since == s.start {
+			for _, column := range first.table.Columns {
+				for _, name := range formerNames(column, v.table) {
+					f.hidden[name] = f.hidden[name] || s.fateOf(first).hidden[strings.ToLower(column.Name)]
+				}
+			}
+		}
 	}
+}
+
+// formerNames returns those that a shadow table's column may have had before the trail, if a tool has renamed it.
+// gh-ost keeps the ids of the original's columns, and pt-online-schema-change numbers them anew.
+func formerNames(column *fairfeedv1.Column, original *fairfeedv1.Table) (names []string) {
+	for _, origin := range original.Columns {
+		if origin.Id != column.Id && int64(origin.Position)+1 != column.Id {
+			continue
+		}
+		if sameName(origin, column) {
+			return nil
+		}
+		names = append(names, strings.ToLower(origin.Name))
+	}
+	return names
 }
 
 // isMereLeftover reports whether a table only ever has the name of a tool's leftover. A pattern that excludes that says nothing of its original.
