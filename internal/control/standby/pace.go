@@ -6,7 +6,7 @@ import (
 )
 
 // registrationCost is about what one takes of a puller's processors. See journal/next-limit.md.
-const registrationCost = 50 * time.Microsecond
+const registrationCost = 30 * time.Microsecond
 
 // Registrations returns how many of the second copy's may start in the next Tick. They pass no gate, so at the store's
 // pace they would make live changes late, and look like an overload. They get what is idle, and so settle at half of what live work leaves.

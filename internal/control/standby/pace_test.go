@@ -52,8 +52,8 @@ func TestOnlyACopyThatFillsTheProcessorsGivesWayToASnapshot(t *testing.T) {
 
 func TestNoMoreIsTakenUpThanCanBeRegistered(t *testing.T) {
 	m := newModel(t, 1e9)
-	m.Cores = 0.1
-	m.trouble = func(r *Reading) { r.Cores = 0.01 } // The rest registers 1,800 shards a second.
+	m.Cores = 0.06
+	m.trouble = func(r *Reading) { r.Cores = 0.01 } // The rest registers 1,660 shards a second.
 	m.expectAfter(Tick, 2)
 	m.expectAfter(time.Second, 4)
 	if lacks, _ := m.Lacks(); lacks != "" {
