@@ -43,6 +43,8 @@ subscriptions:
 timeline:
   - {at_s: 5, do: create_subscription, id: analyst, by_name: true, range: [25000, 475000], start: snapshot}
   - {at_s: 26, do: add_column, table: shop.orders}
+  - {at_s: 60, do: truncate_table, table: shop.carts, range: [500001, 501001]}
+  - {at_s: 80, do: add_partition, table: shop.visits, range: [501001, 501251]}
   - {at_s: 90, do: kill_puller, pullers: [0, 1, 2]}
   - {at_s: 91, do: restart_puller, pullers: [0, 1, 2], disk: empty}
 pass:
