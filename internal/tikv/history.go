@@ -61,7 +61,9 @@ type HistoryRun struct {
 // Close must follow the last read.
 func (r *HistoryRun) Close() {
 	if r.stream != nil {
-		r.detach()
+		if !r.detach() {
+			r.stream.end(nil)
+		}
 		go r.stream.rest() // The caller need not wait for the node.
 		r.stream = nil
 	}
