@@ -37,3 +37,8 @@ Rows there have no table but their place, so any row of the same key overwrites 
 | OpenSearch's `_reindex` | It keeps versions, and each index has its own offset |
 
 One move is stored at a time, and the next owner finishes it. Tables that swap names go by way of a place aside. Each place's record names its table, so a list finds the rows wherever a crash or a seek has left them.
+
+## What was played
+
+The conformance chapters "swaps", "rotations" and "withholding" fail without these rules in files, webhooks, MySQL and Redis, wherever that kind had the bug.
+Sixteen random histories of seven rounds mixed renames, swaps, truncations, drops, repartitionings, failing calls and seeks both ways, and demanded each deleted row at least once. The eight in Redis and in memory passed, and so did two in PostgreSQL and one in files. One in files found [an open bug](bugs/rotation-hides-rows-of-former-ids.md). The other four were two histories that got no watermark, probably since they sought to just beyond the position with no snapshot, which skips changes.

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
@@ -130,6 +132,23 @@ func TestReadersLoseNoRowOrValueOfAnArchive(t *testing.T) {
 	h.write(noted(6, 2, "secret"))
 	h.expectFromBoth("converted=1|kept,2|new", "exact=é,é", "keyless=moved", "keyless_archived=moved", "replaced=1|new,2|new,3|kept",
 		"swapped=1|new", "swapped_old=1|late", "undone=1|later", "withheld=1|kept,2|None")
+}
+
+func TestTheRowsOfATablesFormerIDOutlastTheNextTableOfItsName(t *testing.T) {
+	t.Parallel()
+	first, truncated := sinktest.Table(1, "log"), sinktest.Table(2, "log")
+	h := newHistory(t, sinkkind.Skips{Truncate: true}, first)
+	h.write(noted(1, 1, "kept"))
+	h.ddl(truncation(first, truncated))
+	h.ddl(rename(truncated, "rotated"))
+	h.ddl(&fairfeedv1.TableChange{After: sinktest.Table(3, "log")})
+	h.write(noted(3, 1, "new"))
+	h.flush()
+	got, err := h.duckDB("FROM table_rows('shop', 'log'); FROM table_rows('shop', 'rotated')")
+	if must(t, err); !strings.Contains(got, "kept") {
+		err = fmt.Errorf("the two tables have only %q", got)
+	}
+	testtool.KnownIssue(t, "rotation-hides-rows-of-former-ids", err)
 }
 
 func TestReadersGiveAnAddedColumnsDefaultToTheRowsOfItsOwnMarker(t *testing.T) {
