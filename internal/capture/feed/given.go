@@ -12,7 +12,7 @@ import (
 func (f *Feed) Given(set keys.Set, from, to uint64) changelog.Given {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	current := changelog.Stretch{Since: f.table.SinceAbove(set, from).Only(set)}
+	current := changelog.Stretch{Since: f.table.SinceAbove(set, from, never).Only(set)}
 	if useful := set.Subtract(current.Since.Reached(max(to, 1))); len(useful) > 0 {
 		resolved := keys.Timeline{{Range: keys.Everything, TS: f.table.LowestResolved(useful)}}
 		if resolved.Max() < min(to, tso.Add(f.Now(), -2*ResolvedSpread)) {

@@ -56,7 +56,6 @@ func (p *Place[E]) PutOn(clock Clock) {
 func (p *Place[E]) SetSince(ts uint64) {
 	c := p.leaf
 	c.summaryKnown = c.summaryKnown && ts >= p.since
-	c.summary.varied = c.summary.varied || ts != p.since
 	p.since, c.summary.Since = ts, max(c.summary.Since, ts)
 }
 

@@ -46,8 +46,8 @@ type leaf[E any] struct {
 // Summary describes some entries.
 type Summary struct {
 	Since uint64 // the highest
-	// varied says that the entries may not all have the same.
-	varied bool
+	// earliest is at most the lowest.
+	earliest uint64
 	States [Removed]int
 }
 
@@ -90,10 +90,10 @@ func (c *leaf[E]) lowestResolved() uint64 { return c.wholeFloor().lowest(*c.cloc
 
 func summarize[E Entry[E]](c *leaf[E]) *Summary {
 	if !c.summaryKnown {
-		c.summary, c.summaryKnown = Summary{}, true
+		c.summary, c.summaryKnown = Summary{earliest: Never}, true
 		for _, e := range c.entries {
 			c.summary.Since = max(c.summary.Since, e.place().since)
-			c.summary.varied = c.summary.varied || e.place().since != c.entries[0].place().since
+			c.summary.earliest = min(c.summary.earliest, e.place().since)
 			c.summary.States[e.place().state]++
 		}
 	}

@@ -161,10 +161,21 @@ func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.
 	if got := table.CountStates(set); got != total.States {
 		t.Fatalf("the states of %v are %v, want %v", set, got, total.States)
 	}
-	since := table.SinceAbove(set, total.Since/2)
+	since := table.SinceAbove(set, total.Since/2, Never)
 	for _, e := range found {
 		if got := since.At([]byte(e.Span().Start)); got != e.Since() && (got != 0 || e.Since() > total.Since/2) {
 			t.Fatalf("%v has been logged since %d, and not %d", e.Span(), e.Since(), got)
+		}
+	}
+	for _, alike := range []uint64{0, total.Since / 2, total.Since / 4 * 3} {
+		shared := table.SinceAbove(set, 0, alike)
+		for _, e := range found {
+			if got := shared.At([]byte(e.Span().Start)); got < e.Since() || got > e.Since() && e.Since() <= alike {
+				t.Fatalf("%v has been logged since %d, and not %d, where all above %d are alike", e.Span(), e.Since(), got, alike)
+			}
+		}
+		if got := shared.Max(); got != total.Since {
+			t.Fatalf("all of %v has been logged since %d, and not %d", set, total.Since, got)
 		}
 	}
 	kept := table.Find(set, func(leaf *Summary) bool { return leaf.Since >= total.Since })
@@ -172,6 +183,23 @@ func compareQueries(t *testing.T, table *Table[*entry], list []*entry, set keys.
 		if e.Since() == total.Since && !slices.Contains(kept, e) {
 			t.Fatalf("the summary of the leaf of %v hides its timestamp %d", e.Span(), e.Since())
 		}
+	}
+}
+
+func TestWhatALateReaderLacksIsOneRangeThoughEachShardBeganAtItsOwnTime(t *testing.T) {
+	const entries, first = 5000, 100
+	table := New(&entry{keys: keys.Everything})
+	table.At("").SetSince(first)
+	for i := 1; i < entries; i++ {
+		left := table.At(keys.Next(fmt.Sprintf("%04d", i)))
+		right := &entry{keys: span(fmt.Sprintf("%04d", i), keys.Infinity)}
+		left.keys.End = right.keys.Start
+		table.Split(left, right)
+		right.SetSince(first + uint64(i))
+	}
+	set := keys.Set{span("0010", "4000")}
+	if got, want := table.SinceAbove(set, 1, 1), (keys.Timeline{{Range: set[0], TS: first + 3999}}); !slices.Equal(got, want) {
+		t.Errorf("it has %d steps, up to %d", len(got), got.Max())
 	}
 }
 
