@@ -48,7 +48,7 @@ type Summary struct {
 	Since uint64 // the highest
 	// earliest is at most the lowest.
 	earliest uint64
-	States [Removed]int
+	States   [Removed]int
 }
 
 // New returns a table whose one entry, which must span all keys, is not followed.
