@@ -36,6 +36,8 @@ var fed = keys.Range{Start: "a", End: "g"}
 type fleet struct {
 	*world
 	seed uint64
+	// logBytes is each log's memory.
+	logBytes int64
 
 	mu      sync.Mutex
 	members map[string]*member
@@ -58,7 +60,7 @@ func (f *fleet) start(name string) *member {
 	dial := func(name string) grpc.ClientConnInterface { return f.member(name).conn }
 	m := new(member)
 	health := func() (late, slow bool) { return m.late.Load(), false }
-	m.puller = startPullerAmong(f.t, f.seed, f.store, new(acknowledged), 4<<10, leg.Config{Self: name, Peers: peers, Dial: dial, Health: health})
+	m.puller = startPullerAmong(f.t, f.seed, f.store, new(acknowledged), f.logBytes, leg.Config{Self: name, Peers: peers, Dial: dial, Health: health})
 	listener := bufconn.Listen(64 << 10)
 	server := grpc.NewServer(grpc.ForceServerCodecV2(framesCodec{encoding.GetCodecV2(protocodec.Name)}), grpc.WaitForHandlers(true),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
@@ -221,7 +223,7 @@ func TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				f := &fleet{world: newWorld(t, 0), members: make(map[string]*member)}
+				f := &fleet{world: newWorld(t, 0), logBytes: 128 << 10, members: make(map[string]*member)}
 				old, from := f.start("old"), f.ago(0)
 				old.feed.Follow(keys.Set{fed}, from)
 				f.store.do(func() { f.store.valueBytes = 2000 })
@@ -251,7 +253,7 @@ func TestLogsThatAreLent(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				f := &fleet{world: newWorld(t, seed), seed: seed, members: make(map[string]*member)}
+				f := &fleet{world: newWorld(t, seed), seed: seed, logBytes: 4 << 10, members: make(map[string]*member)}
 				began := f.ago(0)
 				for _, name := range names {
 					f.start(name).feed.Follow(keys.NewSet(f.anySpan(), f.anySpan(), f.anySpan()), began)

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -45,6 +46,22 @@ func TestOnlyWhatIsProvedIsOpened(t *testing.T) {
 	for at, want := range map[uint64]int{14: 0, 15: 1, 30: 0} {
 		if after := given.Stretches[1].After(keys.Timeline{{Range: keys.Everything, TS: at}}, change.AllPrevious); len(after.Until) != want {
 			t.Errorf("a reader of previous values at %d is offered %v", at, after)
+		}
+	}
+}
+
+// A third puller must find that the copy and the log join, however the latter is levelled.
+func TestACopyReachesAsFarAsItsLogMaySeemToBegin(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var start keys.Timeline
+		for i := range keyCount - 1 {
+			start.Add(keys.Range{Start: key(i), End: key(i + 1)}, 1<<50+random.Uint64N(3*fineBits))
+		}
+		listed := Stretch{Since: Level(start[random.IntN(10):]), Until: stretchOf(everything, 0, 1<<51).Until}
+		copied := stretchOf(everything, 1, 1<<51).Before(start)
+		if goesOn := listed.After(copied.Until, change.NoPrevious); !slices.Equal(goesOn.Keys(), start.Reached(1)) {
+			t.Fatalf("a copy up to %v leads on only to %v of %v", copied.Until, goesOn.Keys(), listed.Since)
 		}
 	}
 }

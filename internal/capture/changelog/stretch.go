@@ -2,12 +2,10 @@ package changelog
 
 import (
 	"slices"
-	"time"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
-	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
 // Stretch is a promise that a log has each key's changes above Since and up to Until, all of them and in order.
@@ -32,10 +30,10 @@ func (s Stretch) After(progress keys.Timeline, previous change.Previous) Stretch
 	return s
 }
 
-// Before returns the part of s that leads up to a log which begins at start.
+// Before returns the part of s that leads up to a log which begins at start. If it can, it goes on to where Level may say that this begins.
 func (s Stretch) Before(start keys.Timeline) Stretch {
-	reached := start.Combine(s.Until, func(at, until uint64) uint64 { return ifTrue(until >= at, at) })
-	s.Until = reached.Combine(s.Since, func(at, since uint64) uint64 { return ifTrue(since < at, at) })
+	lacked := start.Combine(s.Since, func(at, since uint64) uint64 { return ifTrue(since < at, at) })
+	s.Until = lacked.Combine(s.Until, func(at, until uint64) uint64 { return ifTrue(at != 0 && until >= at, min(until, at|fineBits)) })
 	s.Since = s.Since.Only(s.Keys())
 	return s
 }
@@ -83,18 +81,16 @@ func StretchFromProto(message *pullerv1.Stretch) (s Stretch) {
 	return s
 }
 
-// levelWithin is about how long the shards of a second copy take to register. Each begins at a time of its own.
-const levelWithin = 5 * time.Second
+// Each shard of a second copy begins at a time of its own. The timestamps that differ only in these bits, about four seconds, may be treated as one.
+const fineBits = 1<<30 - 1
 
 // Level shortens a stretch's Since: neighbours that begin at about the same time get the latest of those times.
 func Level(since keys.Timeline) (joined keys.Timeline) {
-	var lowest uint64
 	for _, step := range since {
-		last := len(joined) - 1
-		if last >= 0 && joined[last].End == step.Start && tso.Sub(max(joined[last].TS, step.TS), min(lowest, step.TS)) <= levelWithin {
-			joined[last].End, joined[last].TS, lowest = step.End, max(joined[last].TS, step.TS), min(lowest, step.TS)
+		if last := len(joined) - 1; last >= 0 && joined[last].End == step.Start && joined[last].TS|fineBits == step.TS|fineBits {
+			joined[last].End, joined[last].TS = step.End, max(joined[last].TS, step.TS)
 		} else {
-			joined, lowest = append(joined, step), step.TS
+			joined = append(joined, step)
 		}
 	}
 	return joined

@@ -24,7 +24,7 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 	log, set := s.config.Log, needs.Reached(1)
 	floor, from := log.FloorOf(set), needs.Min(set)
 	defer log.Pin(set, floor).Close()
-	start := changelog.Level(s.config.Feed.Given(set, from, 0).Stretches[0].Since).Join(keys.Timeline{{Range: set.Span(), TS: floor}})
+	start := s.config.Feed.Given(set, from, 0).Stretches[0].Since.Join(keys.Timeline{{Range: set.Span(), TS: floor}})
 	// lower moves start back over a stretch. Keys that lack nothing leave it, as do those that are not followed.
 	lower := func(over changelog.Stretch) {
 		start = start.Earliest(over.Since).Combine(needs, func(begins, needed uint64) uint64 {
