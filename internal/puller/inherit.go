@@ -81,7 +81,7 @@ func (p *Puller) needs(f *followed) (bySlice []keys.Timeline) {
 			positions = append(positions, keys.Timeline{{Range: sub.Parts[part].Ranges.Span(), TS: at.TS}}.Only(sub.Ranges))
 		}
 	}
-	all := keys.Earliest(positions)
+	all := keys.Earliest(positions).Only(*p.subscribed.Load()) // An outline also has the keys between tables.
 	for _, slice := range f.view.Layout.Slices {
 		if needs := all.Clip(keys.FromProto(slice.Range)); slice.Pullers[0] == p.config.Advertise && len(needs) > 0 {
 			bySlice = append(bySlice, needs)

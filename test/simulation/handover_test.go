@@ -203,6 +203,13 @@ func TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas(t *testing.T) {
 			}
 			old.stop()
 		}, 0, some},
+		"a copy is no longer needed when its turn comes": {func(f *fleet, from uint64) {
+			f.readAt(f.member("new"), fed, from)
+			time.AfterFunc(time.Second, func() { f.member("new").log.Keep(f.ago(0)) })
+			if f.member("new").inherit(fed, from) == nil {
+				f.t.Error("it was made at once")
+			}
+		}, 0, some},
 		"the slice goes away and comes back, and the others drain": {func(f *fleet, from uint64) {
 			inherit(f, "new", from)
 			f.member("old").stop()

@@ -143,7 +143,7 @@ func (a *Annex) trim(keep uint64) (gone bool) {
 	log.Keep(keep)
 	log.dropUnwanted()
 	log.mu.Lock()
-	if a.whole.Load() && keep >= a.stretch.Until.Max() && len(log.mu.cursors) == 0 {
+	if keep >= a.stretch.Until.Max() && len(log.mu.cursors) == 0 {
 		a.Abandon()
 	}
 	if gone = a.dropped.Load(); gone {

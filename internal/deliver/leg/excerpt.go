@@ -114,21 +114,27 @@ func (s *Service) ReadLog(request *pullerv1.ReadLogRequest, stream pullerv1.Pull
 	l.out.send, l.out.copies = l.wire.sender(stream, sub, l.guard.BytesAreCheap, &sending), true
 	pace := newPace(l, set)
 	return l.readOwnLog(ctx, wanted, func(message *pullerv1.ReadResponse) error {
-		for request.Copy && s.isLate() {
+		for request.Copy && s.holdsCopiesBack() {
 			if _, _, err := await(ctx, l, time.After(heartbeatInterval)); err != nil {
 				return err
 			}
 		}
-		s.lent.Store(new(time.Now()))
+		if s.lent.Store(new(time.Now())); !request.Copy {
+			s.lentToLeg.Store(s.lent.Load())
+		}
 		return pace.send(ctx, message, time.Duration(message.CoversNs), false)
 	})
 }
 
-func (s *Service) isLate() (late bool) {
+// holdsCopiesBack is true of a late puller, since a slice often moves to relieve that one. One that stays also
+// lets legs go first: once they have read the changes, there may be nobody left to copy them for.
+func (s *Service) holdsCopiesBack() bool {
+	var late bool
 	if s.config.Health != nil {
 		late, _ = s.config.Health()
 	}
-	return late
+	at := s.lentToLeg.Load()
+	return late || at != nil && time.Since(*at) < maxStride && (s.config.Draining == nil || !s.config.Draining())
 }
 
 // LastLent returns when a peer was last sent part of the log.

@@ -73,7 +73,7 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 	})
 }
 
-// copyLog goes at the pace of a newcomer's backlog, at both pullers, and waits while the lender is late: a slice often moves to relieve that one.
+// copyLog goes at the pace of a newcomer's backlog, at both pullers.
 func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex) error {
 	began, bytes := time.Now(), 0
 	t := turn{lane: queue.BySize(queue.Page, s.config.Feed.Count(h.Keys()).Total), rank: h.Start()}

@@ -200,7 +200,7 @@ type ReadLogRequest struct {
 	Priority    v1.SubscriptionSpec_Priority `protobuf:"varint,3,opt,name=priority,proto3,enum=fairfeed.v1.SubscriptionSpec_Priority" json:"priority,omitempty"`
 	// The caller's.
 	Zone string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	// No leg waits for them, so they are held back for as long as the puller is late.
+	// No leg waits for them, so the puller may hold them back.
 	Copy          bool `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
