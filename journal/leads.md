@@ -185,9 +185,9 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 ## Withholding
 
-None of these has a reproduction here. [The rules](rules-apply-forwards.md#results) has the model's results.
+None of these has a reproduction here. [The rules](rules-apply-forwards.md#a-stricter-model) has the model's results.
 
-- The model fails about one new history in 10,000, and caught three of eight faults that somebody else planted. Give its store generated columns, a second condition, and an `ALTER` of several columns.
+- Each time that the model's oracle got stricter, about one new history in 5,000 failed. The last one has played only a few thousand.
 - Its former seeds now play other histories, so 32 that once failed are no longer played. They are at `23da641b`, and could be kept as logs of steps.
 
 ## From the tests of the first fixes after `5f0f7990`

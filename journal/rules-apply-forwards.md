@@ -67,6 +67,28 @@ The model caught each of eight faults that its author planted, within 1,000 hist
 
 The last release's own package made 3,114 lists of random histories, with 245,860 verdicts. For the times that those lists answer for, one differs: a tool's leftover table lacks a column that its original withholds. For earlier times that release guessed, and a replay now differs in about one list in 50. It sends nothing that the release's model took for secret, and has a status for all that it lacks but a column of two tools' tables. `view.TestAListOfTheLastReleaseSendsWhatItDid` has 20 of them.
 
+## A stricter model
+
+`go test ./internal/tidb/view -run RandomHistories -timeout 0 -histories 1000000 -first-history 210000000` plays a million, best with `GOGC=800`. A history takes 13 to 17 ms of a core, so that is about nine minutes on 32 cores. **It has still not been run.** A failure comes with as few steps as will show it.
+
+Seeds from 200,000,000 have generated columns, a second condition, an `ALTER` that drops a column and adds another, and more lag. Each leaves out about half of the kinds of step. Lower seeds play what they did, and the oracle is stricter for all:
+
+- A new rule makes secret the past of whichever table and column now has its names, also through a tool's swap.
+- No answer counts from the stop for rows that came from a withheld table, and a seek over lost history makes nothing public but SQL's copies.
+- No ordinary DDL may stop a stream or have it scan. With no stop pending, a command must print just the tables of which it sends something else.
+
+| New histories | Oracle and code | Failed |
+|---|---|---|
+| 15,000 rich | With the first of those rules | 6, of four causes |
+| 15,000 rich, 15,000 plain and 10,000 with moving conditions | With the first two | 3 |
+| 17,500 rich and others | With the third too | 6, of three causes, and one that was the oracle's mistake |
+
+Each was traced and [mended](bugs/model-finds-five-more.md), but for one in which the oracle took a generated column that is listed by name for a leak. The rate has not fallen, since each stricter oracle found more. **Expect a million to show further faults.**
+
+Faults were planted by machine: one operand of a condition in the package is forced to true or false, and the histories that reach it are played. Of 421, the model caught 136 within 60 histories, before the third rule. With that rule and 250 histories it caught 13 of 104 that had survived. Many survivors change nothing that is sent, or concern what the model lacks, such as keys and migrations. Some were real: skipping the comparison after lost history, and sending a dropped table that no command had seen. The oracle then got rules for those two, and the faults were not planted again.
+
+An independent checker of clients' records assumes the former rule in four ways. It takes `!` before a pattern and a rule for all tables' columns or rows to withhold no table. So it expects new tables to come, takes a stop for a failure, and answers that with a seek, after which it still expects the table. Its seed 7512 lacked a table for just that reason: with `--renames=drop` and a condition, the table was renamed off the list and back, and then waited (`TestATableThatComesBackToTheListWaitsThroughASeek`). With `-` for `!`, `--new-tables '*.*'` and answers by `--add-table`, one run of that seed had no alarm about fairfeed.
+
 ## What no rule can know
 
 TiDB records where a *table's* rows come from: its id, and its partitions'. It records nothing of where a *value* comes from. `INSERT INTO orders SELECT … FROM cards` gives the same feed as an application that writes those bytes.

@@ -891,6 +891,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [Stricter checks of the model showed two leaks and three silent changes](model-finds-five-more.md)
 - [A narrowing missed a dropped table of the same name, and a column that a flashback brought back](narrowing-misses-a-dropped-namesake.md)
 - [The answer to a stop at an exchange sent the rows of a withheld table](answer-sends-exchanged-rows.md)
 - [A definition that a restore ingested behind a command could send a withheld table](definition-ingested-behind-a-command.md)

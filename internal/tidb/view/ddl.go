@@ -129,7 +129,7 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 		// The wildcard that matches a tool's leftover table has sent the same values from its shadow table.
 	case !before.allowed || before.shadowOf != "":
 		unknown = m.source + ", which is not sent"
-	case before.leftoverOf == "" && !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
+	case (before.sent || before.entry.Listed) && !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
 		entry.Listed = true
 	}
 	hasWaited := before.entry.GetWaits() != "" // Rows that wait do so in any table that gets them.

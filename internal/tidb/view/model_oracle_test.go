@@ -20,12 +20,14 @@ import (
 //
 //   - SQL copies it into a table whose name was listed or is permitted, or into the shadow table of such a table.
 //     The copy that an online schema change makes of its own table does not count.
-//   - A command prints the table that has it, and then sends it. If the command answers a stop, and says so, that counts from the stop.
+//   - A command prints the table that has it, and then sends it. If the command answers a stop, and says so, that counts from the stop,
+//     but not for a value that has come from a withheld table. After lost history, printing excuses only what SQL has copied.
 //   - The rule goes.
 //
 // Nothing permitted is missing. A value is owed at a time if a stream that kept up got it then, or if that was before the create,
 // or if it was sent both before a stop and after the answer. Any stream must send it, unless a later command withheld it by
 // its names of that time, or the status says so. The status excuses no table that has had only ordinary DDLs.
+// No such DDL stops a stream or has it scan, and a command prints just the tables of which it sends something else.
 
 // place is where a value has stood.
 type place struct {
@@ -52,8 +54,10 @@ type modelValue struct {
 	tenant int64
 	// isDeleted says that SQL has deleted its row, so that only a flashback brings it back.
 	isDeleted bool
-	// lentTS is when an exchange last took it from a table that withheld it. No answer to that stop counts for it.
+	// lentTS is when an exchange or a swap last took it from a table that withheld it. No answer to that stop counts for it.
 	lentTS uint64
+	// original is the value of which SQL has made it a copy, if any.
+	original *modelValue
 }
 
 // release ends some of its places.
@@ -64,8 +68,6 @@ func (v *modelValue) release(ts uint64, picks func(place) bool) {
 		}
 	}
 }
-
-func anyPlace(place) bool { return true }
 
 // modelRules is a spec in the model's few forms, and when a command set it.
 type modelRules struct {
@@ -152,9 +154,12 @@ func (m *model) markAfter(former modelRules) {
 			if v.life != 0 && (v.life != t.life || v.tenant != tenant) {
 				v.movedTS = m.now()
 			}
-			if lender := m.findLife(m.now()-1, v.life); v.life != t.life && m.states[m.now()].what == "exchange" && lender != nil &&
-				len(m.spec.withholds(place{table: lender.fullName(), column: column, tenant: tenant})) > 0 {
-				v.lentTS = m.now()
+			if what := m.states[m.now()].what; (what == "exchange" || what == "swap") && m.findLife(m.now()-1, v.life) != nil {
+				lender := m.findLife(m.now()-1, v.life)
+				kinds := m.spec.withholds(place{table: lender.fullName(), column: column, tenant: tenant})
+				if v.life != t.life && len(kinds) > 0 || lender.fullName() != t.fullName() && slices.Contains(kinds, "table") && !m.grantedLives[t.life] {
+					v.lentTS = m.now()
+				}
 			}
 			v.life, v.tenant = t.life, tenant
 			at := place{table: t.fullName(), column: column, tenant: tenant}
@@ -194,7 +199,7 @@ func (m *model) markPast(former modelRules) {
 		known[at] = kinds
 		return kinds
 	}
-	lastNames := make(map[string]string)
+	lastNames, isFirst := make(map[string]string), !slices.ContainsFunc(m.specs[:len(m.specs)-1], modelRules.needsList)
 	for ts := m.now(); ts >= m.horizon; ts-- {
 		for _, t := range m.states[ts].tables {
 			for _, column := range t.ownColumns() {
@@ -216,12 +221,28 @@ func (m *model) markPast(former modelRules) {
 					last := cmp.Or(lastNames[fmt.Sprint(now.life, same)], lastNames[fmt.Sprint(t.life, same)])
 					isSecret = len(newly(place{table: now.fullName(), column: last, tenant: tenant})) > 0
 				}
+				// The first rule that withholds also does so for a copy that has gone before any command could list it.
+				if original := m.values[value].original; !isSecret && isFirst && original != nil {
+					isSecret = slices.ContainsFunc(original.places, func(at place) bool { return at.until == 0 && at.rule == "table" }) && m.isUnseen(t, ts)
+				}
 				if at.since, at.until = ts, ts+1; isSecret {
 					m.values[value].places = append(m.values[value].places, at)
 				}
 			})
 		}
 	}
+}
+
+// isUnseen reports whether a table has been dropped since ts, with no other DDL of note, and no rule or present table has its name.
+func (m *model) isUnseen(t *modelTable, ts uint64) bool {
+	for _, state := range m.states[ts+1:] {
+		for _, c := range state.step.Changes {
+			if c.After != nil && nameOf(c.After) == nameOf(t.Table) || c.Before.GetId() == t.Id && c.After != nil || c.After.GetId() == t.Id {
+				return false
+			}
+		}
+	}
+	return m.find(t.fullName()) == nil && !m.spec.permits(t.fullName())
 }
 
 func (m *model) isGranted(name string) bool { return m.granted[name] || m.spec.permits(name) }
@@ -261,8 +282,8 @@ func (m *model) publish(resolved Resolution, from, to uint64) {
 		default:
 			m.grantedLives[t.life] = true
 			t.cells(func(_ string, _, value int64) {
-				if shown[value] {
-					m.values[value].release(since, anyPlace)
+				if shown[value] { // A seek names nothing. After lost history it cannot know of copies, but must know all else.
+					m.values[value].release(since, func(at place) bool { return !resolved.HistoryLost || at.copiedTo != "" })
 				}
 			})
 		}

@@ -118,9 +118,11 @@ func (m *model) fill(t, source *modelTable, isTools bool) {
 		}
 		for i, column := range columns {
 			value := &modelValue{movedTS: m.now()}
+			if source != nil {
+				value.original = m.values[from.values[source.ownColumns()[i%len(source.ownColumns())].Id]]
+			}
 			if source != nil && !isPublic {
-				original := m.values[from.values[source.ownColumns()[i%len(source.ownColumns())].Id]]
-				value.places = slices.DeleteFunc(slices.Clone(original.places), func(at place) bool { return at.until != 0 })
+				value.places = slices.DeleteFunc(slices.Clone(value.original.places), func(at place) bool { return at.until != 0 })
 				for i := 0; i < len(value.places) && !isTools; i++ {
 					value.places[i].copiedTo = t.fullName()
 				}
@@ -756,6 +758,7 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent table is renamed to a shadow table's name":   525,
 		"a listed table has a shadow table's name":           firstMovingSeed + 124,
 		"a flashback brings back a column, which is renamed": firstRichSeed + 2564,
+		"an admitted table comes under a name that is not":   firstRichSeed + 1338,
 		"a tool has exchanged two names before the position": firstRichSeed + 102929,
 		"a column is left out under two names":               firstRichSeed + 104032,
 		"later names leave a version no column":              firstMovingSeed + 5006807,
