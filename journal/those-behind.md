@@ -48,7 +48,7 @@ Its harm grows with the rate and with the absence, and the new rule's cost only 
 The first build made `known/merged-stream-starves-first.yaml` far worse once its heavy stream was `high`: 22 s of lag. The 1,550 small legs that gave way lost their rests, and the gate counted only their few bytes, so they sent more messages than before.
 With their rests kept and each send counted, that stream's lag peaked at 3.9 s.
 
-Priorities order only deliveries. If the feed itself does not fit, [all lag together](bugs/full-feed-delays-every-priority.md).
+If the feed itself does not fit, [all but the `high` lag together](bugs/full-feed-delays-every-priority.md).
 
 ## Links
 

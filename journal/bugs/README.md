@@ -23,7 +23,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
-- [When the feed itself does not fit, every subscription lags](full-feed-delays-every-priority.md)
+- [When the feed itself does not fit, quiet subscriptions lag unless they are `high`](full-feed-delays-every-priority.md) (partly fixed)
 - [With close to 100,000 consumers on one puller, lag reaches tens of seconds](a-pause-reconnects-100000-consumers.md)
 - [Without etcd rows stop after a minute, and a successor can wait a minute for a silent puller](leases-wait-without-etcd.md) (partly fixed)
 - [A burst that begins behind a backlog can fill a node's memory for feeds](burst-behind-a-backlog.md)
