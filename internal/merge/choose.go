@@ -36,6 +36,8 @@ const (
 	lastChance = 25 * time.Millisecond
 	// A snapshot moves for roomToMove times the room. Pullers whose links are equally full differ by less.
 	roomToMove = 4
+	// A read of the store is taken for a new one if no probe has shown it for readSeenFor.
+	readSeenFor = 10 * time.Second
 )
 
 // answer is what a probe brought. ProbeResponse is nil if it failed, and refused then says that it did not just time out.
@@ -50,6 +52,8 @@ type answer struct {
 	outruns bool
 	// unproven says that the piece has left this puller, and has lately found it behind on the piece's keys.
 	unproven bool
+	// invested says that this puller has read the store for the piece for longer than it has been slow since.
+	invested bool
 }
 
 // reach returns how far the piece could expect to be at that puller, or 0.
@@ -85,6 +89,27 @@ func (a answer) hearsAsMuch(other answer) bool {
 // outscans reports whether a snapshot would be far quicker at that puller than at the other.
 func (a answer) outscans(other answer) bool { return a.GetScanRoom() > roomToMove*other.GetScanRoom() }
 
+// storeRead is what probes have shown of a puller's read of the store for a piece.
+type storeRead struct {
+	puller string
+	// slowSince is the last answer in which the puller was not slow, or else the first.
+	began, seen, slowSince time.Time
+}
+
+// outweighsSlowness takes an answer. A move begins the read again, so the piece bears a slow puller for as long as that would throw away.
+func (r *storeRead) outweighsSlowness(puller string, a answer, now time.Time) bool {
+	if a.ProbeResponse == nil {
+		return false
+	}
+	if !a.repairs() || puller != r.puller || now.Sub(r.seen) > readSeenFor {
+		*r = storeRead{puller: puller, began: now}
+	}
+	if r.seen = now; !a.Slow || r.slowSince.IsZero() {
+		r.slowSince = now
+	}
+	return now.Sub(r.slowSince) < r.slowSince.Sub(r.began)
+}
+
 // pick is the whole rule for choosing a puller: a piece belongs where it is measured to be fresher. It leaves a puller that
 // another has outrun, and returns to one that is listed earlier once that has proved itself. A puller that is not ready would
 // have to register a whole slice, so the piece goes there only from one that is gone, cut off from the store or too full to let
@@ -118,7 +143,7 @@ func pick(answers []answer, current int, at place) (best int, mustLast bool) {
 		case other.Unheard < here.Unheard && at.stalled: // If both lack its node, the other may only be later to give that up.
 			return i, !cheap || here.HeldBy != 0
 		// Reads of the store cannot be raced, so they go by the other streams.
-		case here.Slow && !other.Slow && (at.scanning && cheap || here.repairs() && other.Abreast && other.handicap == 0):
+		case here.Slow && !other.Slow && (at.scanning && cheap || here.repairs() && !here.invested && other.Abreast && other.handicap == 0):
 			return i, false
 		case at.scanning && !at.movedForRoom && other.Idle && other.outscans(here) && other.hearsAsMuch(here):
 			return i, true
@@ -181,6 +206,7 @@ func (p *piece) choose(ctx context.Context, at func() place) string {
 	}
 	p.heldAtPuller = answers[current].ProbeResponse != nil && answers[current].ResolvedTs < tso.Add(latest.progress.TS, trailsAfter)
 	p.insists = insists(answers[max(slices.Index(candidates, p.owner()), 0)], answers[current], latest, p.insists)
+	answers[current].invested = p.storeRead.outweighsSlowness(p.puller, answers[current], time.Now())
 	best, mustLast := pick(answers, current, latest)
 	forRoom := mustLast && latest.scanning && answers[best].outscans(answers[current])
 	if mustLast {

@@ -281,11 +281,30 @@ func TestPick(t *testing.T) {
 		"unless the heir has yet to register":       {owner: lacking, heir: idle, current: 1},
 		"a rival does not end such a read either":   {owner: lacking, heir: answer{ProbeResponse: lacking.ProbeResponse, outruns: true}, at: stalled},
 		"or the puller that reads is slow":          {owner: says(&pullerv1.ProbeResponse{Abreast: true, Slow: true}), heir: lacking, at: stalled, want: 1},
+		"but not for a moment late in the read":     {owner: answer{ProbeResponse: &pullerv1.ProbeResponse{Abreast: true, Slow: true}, invested: true}, heir: lacking, at: stalled},
 		"and its heir need not register":            {owner: says(&pullerv1.ProbeResponse{Abreast: true, Slow: true}), heir: idle, at: stalled},
 		"unless its log has what is read":           {owner: lacking, heir: answer{ProbeResponse: ready.ProbeResponse, outruns: true}, at: stalled, want: 1},
 	} {
 		if got, mustLast := pick([]answer{c.owner, c.heir}, c.current, c.at); got != c.want || mustLast != c.mustLast {
 			t.Errorf("%s: it picked %d, and that must last: %t", name, got, mustLast)
+		}
+	}
+}
+
+// Each letter is a probe, a second after the last: the puller reads the store, does so and is slow, or has the log. A dot is no probe.
+func TestAPieceBearsASlowPullerForAsLongAsAMoveWouldThrowAway(t *testing.T) {
+	for probes, leaves := range map[string]bool{
+		"s": true, "rrrrrs": false, "rrrrrsss": false, "rrrrrssss": true, "rrrrrsssrsss": false, "rrrrrls": true, "rrrrr...........s": true,
+	} {
+		var read storeRead
+		now, bears := time.Now(), false
+		for _, probe := range probes {
+			if now = now.Add(time.Second); probe != '.' {
+				bears = read.outweighsSlowness("a", answer{ProbeResponse: &pullerv1.ProbeResponse{Abreast: true, Covers: probe == 'l', Slow: probe == 's'}}, now)
+			}
+		}
+		if bears == leaves {
+			t.Errorf("after %s it leaves: %t", probes, !bears)
 		}
 	}
 }

@@ -58,6 +58,7 @@ type piece struct {
 	// unansweredSince is when the last candidate stopped answering probes, and cutOffSince when the piece's
 	// puller began to hear less of the store than another. Each is zero while that is not so.
 	unansweredSince, cutOffSince time.Time
+	storeRead                    storeRead
 	race                         race
 	left                         departure
 	// insists is passed on to pullers that may be heirs.

@@ -135,6 +135,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Lag and the scan cap
 
+- [A refill that outgrew the disk was thrown away](full-refill-is-read-again.md)
+- [A moment of slowness threw a nearly finished refill away](a-moment-of-slowness-ends-a-refill.md)
 - [A saturated puller's window of registrations broke the scan cap](saturated-window-breaks-the-cap.md)
 - [Behind a huge transaction, a shard's history was read again at once](history-read-again-behind-huge-transaction.md)
 - [A sudden burst that slowed every puller could fill a node's memory for feeds](burst-fills-the-nodes-quota.md)

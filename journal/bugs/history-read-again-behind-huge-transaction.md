@@ -23,4 +23,6 @@ A read can still refuse one message if the locks are written after it has begun,
 
 **Cost.** Such a read takes up to 16 MiB of the gate's memory, so fewer run at once. The held subscription's lag p99 was 39 to 41 s where it had been 36, of which the open transaction is 25.
 
-**Tests.** `backfill.TestHistoryBehindAHugeTransactionIsReadOnce` and `leg.TestAPartialRepairDoesNotReadKeysThatAreFurtherOn`.
+A read now [takes messages an event at a time](../history-speed.md), so locks need no room, and that part of the fix is gone.
+
+**Tests.** `tikv.TestOnlyItsEventsCountAgainstTheLimitOfALargeMessage` and `leg.TestAPartialRepairDoesNotReadKeysThatAreFurtherOn`.

@@ -21,6 +21,8 @@ So any rule either lends those slots after some time, and may pass the cap, or n
 | A deadline on every read, with slots lent again only after it | A catch-up has no bound on its length. A page's would have to be its patience of 30 s, for which a failover's pages and history would stand still |
 | Have the silent puller cancel its own reads | A frozen one cannot, and one that is cut off from the node cannot reach it |
 
+The failures of `scan_cap` in full-size runs with no such fault had [another cause](saturated-window-breaks-the-cap.md).
+
 **After a stall of PD.** In two runs [on separate machines](../separate-machines.md), a node saw seven pages at once, just after PD had stalled for 2 s beside a slow puller. `31c0d053` closes two holes that a reading found, but no run has reproduced the excess, so that fix is unproved.
 
 **Tests.** `slots.TestAHomeThatIsCutOffForGoodLendsOnlyItsShare` and `TestAPullerThatSeemsDeadAndStaysAMemberHasItsShareKept`. `TestTheCapCountsTheLongReadsOfASilentPuller` is expected to fail.

@@ -43,6 +43,19 @@ One unfinished try is always less than that, so a snapshot whose turn came just 
 **Open.** Too few slots still make snapshots wait, and more slots are the remedy. In a run of seed 70024 on four cores before the fix, about one snapshot finished in every 25 s, and four were left when the check's patience ended.
 After it, that seed still broke `delivered` for 18 and 39 streams, on four cores that also ran builds and tests. Side by side at a load of 140, it broke it for 39 on `7c657011` and for 29 on `34698937`. One pair shows neither a gain nor a loss.
 
+**Four more seeds** were played on eight cores, at a load of 160 to 190. 880104, 91052 and 90002 passed, though 90002 was not fresh after 115 s in either of two runs. 96136 with `--extras all` broke `delivered` for 74 streams.
+In 90002 one node led nearly every shard. We timed its two slots for three spells of 15 s:
+
+| The slots went to | Of two slots | Each task took |
+|---|---|---|
+| Pages | 0.3 to 0.6 | 28 to 118 ms, where the node asks for 21 |
+| Polls and registrations | 0.4 to 0.7 | 28 to 206 ms |
+| History | 0.2 to 0.3 | 24 to 117 ms |
+| The way to the home and back, or no request | 0.7 to 1.1 | |
+
+So the slots do turn, but among starved processes each task and each grant takes many times as long. With two slots the weights decide nothing, since a class that holds none gets the next.
+Keeping polls off the slots until they are late could give pages about twice as much. It was not built: it adds up to a second to those keys' lag, and polls have their windows on a machine that keeps up.
+
 **Test.** `catalog.TestASnapshotThatKeepsBeginningAgainLosesItsPlaceOnceItHasHadItsTurn`.
 
 With the usual load of a shared machine, a later run of that seed on `1ed88b17` broke it for 25.
