@@ -55,6 +55,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 - [In Kafka, the next table of a name replaces the rows that an archive has kept](rotated-table-overwrites-kept-records.md)
 - [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md)
+- [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md) (partly fixed)
 
 ### PostgreSQL, files and their readers
 

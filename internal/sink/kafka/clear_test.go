@@ -366,7 +366,10 @@ func TestAClearEndsThoughNoProcessLastsForAPartition(t *testing.T) {
 			return w.writer, func() error { return w.list(newDefinition(6, "u")) }
 		},
 	} {
-		for _, damaged := range []string{"none", "*.checkpoint", "*.checkpoint-data"} {
+		for _, damaged := range []string{"none", "*.checkpoint", "*.checkpoint-data", "every disk"} {
+			if damaged == "every disk" && name == "keys" { // TestAClearGoesOnFromAnEmptyDisk has that.
+				continue
+			}
 			t.Run(name+"/"+damaged, func(t *testing.T) {
 				f, dir := newFake(t), t.TempDir()
 				var want []string
@@ -406,8 +409,12 @@ func TestAClearEndsThoughNoProcessLastsForAPartition(t *testing.T) {
 					if files, _ := filepath.Glob(filepath.Join(dir, damaged)); processes == 2 && len(files) > 0 {
 						must(t, os.WriteFile(files[0], make([]byte, 1<<20), 0o600))
 					}
+					tallyBytes := 16 << 10
+					if damaged == "every disk" {
+						dir, tallyBytes = t.TempDir(), 320<<10 // The register then has room for most of the keys.
+					}
 					w, run := clear(f, onDisk(dir))
-					w.tallyBytes, w.checkpointInterval = 16<<10, 0
+					w.tallyBytes, w.checkpointInterval = tallyBytes, 0
 					left.Store(fetches)
 					living.Store(w)
 					err = run()

@@ -41,6 +41,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			}
 			if s.Listed != nil {
 				w.loadPages()
+				w.loadSharedProgress()
 			}
 		} else if err := w.checkNoneLost(); err != nil {
 			return err

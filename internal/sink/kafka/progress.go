@@ -35,6 +35,9 @@ type progress struct {
 	// due is when to save it next, and saved says that a checkpoint exists.
 	due   time.Time
 	saved bool
+	// shareDue and shared are the same for the register. isInherited says that an unfinished clear came from there.
+	readingSince, shareDue time.Time
+	shared, isInherited    bool
 }
 
 // clearing is what one clear asks for.
@@ -100,7 +103,7 @@ func (b *bookmark) close() {
 // forget takes the bookmark of a clear that will not be repeated.
 func (w *writer) forget(done *bookmark) {
 	w.progress.Clears = slices.DeleteFunc(w.progress.Clears, func(b *bookmark) bool { return b == done })
-	if w.progress.saved {
+	if w.progress.readingSince = (time.Time{}); w.progress.saved || w.progress.shared {
 		w.saveProgress()
 	}
 }
@@ -127,13 +130,18 @@ func (w *writer) loadProgress(epoch uint64) {
 	if w.progress.Place == w.identity.Place {
 		return
 	}
-	for _, s := range w.progress.surveys() {
-		s.endPass()
-	}
 	var note []byte
 	var file *scratch.File
 	if w.keepsCheckpoints() {
 		note, file = w.part.Disk.LoadCheckpoint(w.checkpointName())
+	}
+	w.takeProgress(note, file, epoch)
+}
+
+// takeProgress replaces the part's with that of a note, or with none.
+func (w *writer) takeProgress(note []byte, file *scratch.File, epoch uint64) {
+	for _, s := range w.progress.surveys() {
+		s.endPass()
 	}
 	w.progress = progress{saved: true}
 	if gob.NewDecoder(bytes.NewReader(note)).Decode(&w.progress) != nil || w.progress.Place != w.identity.Place {
@@ -156,6 +164,7 @@ func (w *writer) loadProgress(epoch uint64) {
 
 // saveWhenDue follows each fetch of a survey.
 func (w *writer) saveWhenDue(reading *pass) {
+	w.shareWhenDue(reading)
 	switch now := time.Now(); {
 	case w.progress.due.IsZero():
 		w.progress.due = now.Add(w.checkpointInterval)
@@ -166,7 +175,13 @@ func (w *writer) saveWhenDue(reading *pass) {
 	}
 }
 
-func (w *writer) saveProgress() { w.savePass(new(pass)) }
+// saveProgress follows a survey's end.
+func (w *writer) saveProgress() {
+	if w.savePass(new(pass)); w.progress.shared {
+		w.share(new(pass))
+	}
+	w.progress.readingSince, w.progress.shared, w.progress.isInherited = time.Time{}, false, false
+}
 
 // savePass keeps only one pass, since the disk gives a checkpoint one file. A failure costs only time.
 func (w *writer) savePass(reading *pass) {
@@ -179,11 +194,17 @@ func (w *writer) savePass(reading *pass) {
 		if !intact {
 			return // The part has ended, and the last checkpoint is the best.
 		}
-		reading.Saved, file = &state, spilled
-		defer func() { reading.Saved = nil }()
+		file = spilled
+		defer reading.saveAs(state)()
 	}
+	w.progress.saved = w.part.Disk.SaveCheckpoint(w.checkpointName(), w.progress.note(), file) == nil
+}
+
+// note is empty if it cannot be encoded, and is then ignored.
+func (p *progress) note() []byte {
 	var note bytes.Buffer
-	if gob.NewEncoder(&note).Encode(&w.progress) == nil {
-		w.progress.saved = w.part.Disk.SaveCheckpoint(w.checkpointName(), note.Bytes(), file) == nil
+	if gob.NewEncoder(&note).Encode(p) != nil {
+		return nil
 	}
+	return note.Bytes()
 }

@@ -20,7 +20,7 @@ const (
 	registerOp     = "register"
 
 	// The keys are topic/NAME, table/STORE/ID and spread/STORE/NAMES. Format 1 has topic/NAME and table/ID.
-	// Those of rowsKind are pages of ends and the opener, or an earlier release's lists of the rows that tableEntry.Skipped stands for, which are not read.
+	// Those of rowsKind are pages of ends, progress and the opener, or an earlier release's lists of the rows that tableEntry.Skipped stands for, which are not read.
 	topicKind, tableKind, spreadKind, rowsKind = "topic", "table", "spread", "rows"
 )
 
@@ -40,8 +40,8 @@ type register struct {
 	spreads map[addressed.Name]spread
 	// others has, by key, the entries of tables that are not known to be this store's.
 	others map[string]tableEntry
-	// pages has this store's pages of ends by key, as they are stored.
-	pages map[string][]byte
+	// notes has this store's pages of ends and its parts' progress by key, as they are stored.
+	notes map[string][]byte
 	// opener is the last subscription of this store to have opened the topics with no doubt of who its readers are.
 	opener opener
 
@@ -100,7 +100,7 @@ func (e *tableEntry) lowerFrom(ends []int64) (lowered bool) {
 func newRegister(store string) register {
 	return register{
 		store: store, topics: map[string]topicEntry{}, tables: map[int64]tableEntry{}, tablesIn: map[string]int{}, spreads: map[addressed.Name]spread{},
-		flawed: map[int64]bool{}, others: map[string]tableEntry{}, pages: map[string][]byte{}, vacated: map[string]uint64{},
+		flawed: map[int64]bool{}, others: map[string]tableEntry{}, notes: map[string][]byte{}, vacated: map[string]uint64{},
 	}
 }
 
@@ -130,8 +130,8 @@ func (w *tableWriter) readRegister() (failure error) {
 }
 
 func (r *register) apply(key string, value []byte) (understood bool) {
-	if strings.HasPrefix(key, r.pagesPrefix()) { // Most have been replaced, so none is parsed yet.
-		r.pages[key] = bytes.Clone(value)
+	if strings.HasPrefix(key, r.pagesPrefix()) || strings.HasPrefix(key, progressPrefix(r.store)) { // Most have been replaced, so none is parsed yet.
+		r.notes[key] = bytes.Clone(value)
 		return true
 	}
 	var head struct{ Format int }

@@ -146,7 +146,7 @@ func (r *register) pagesPrefix() string { return rowsKind + "/" + r.store + "/en
 func (w *tableWriter) loadPages() {
 	byPart := map[int]map[uint64]end{}
 	w.pages = nil
-	for key, value := range w.register.pages {
+	for key, value := range w.register.notes {
 		number, _, _ := strings.Cut(strings.TrimPrefix(key, w.register.pagesPrefix()), "/")
 		part, err := strconv.Atoi(number)
 		var p page

@@ -48,3 +48,18 @@ func (t *Tally[S]) State() (_ State, _ *scratch.File, ok bool) {
 	state.Runs = t.spill.runs
 	return state, t.spill.file, !t.spill.lost
 }
+
+// Lowest returns a state that needs no file, with as many of the lowest hashes as fit in maxBytes.
+func (t *Tally[S]) Lowest(maxBytes int) (_ State, isWhole bool, _ error) {
+	lowest := inMemory[S](t.Hashes, maxBytes, t.hashOf)
+	for bucket := bucketOf(t.from); t.spill != nil && bucket <= bucketOf(lowest.to); bucket++ {
+		if err := t.spill.read(bucket, lowest.addAll); err != nil {
+			return State{}, false, err
+		}
+	}
+	for key, s := range t.summaries {
+		lowest.Add(key, s)
+	}
+	state, _, _ := lowest.State()
+	return state, lowest.to == t.to, nil
+}
