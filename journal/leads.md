@@ -80,10 +80,11 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 - Seen: of 16 simultaneous deletes or moves of sinks with the same keys at one receiver, some are refused and must be repeated. No copy was wrong.
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
-- In mid-upgrade, an old puller that runs a newly created Debezium sink ignores how its topic has its keys: their schema's name, or their spaces.
+- Seen once, on starved cores: history seed 96136 broke `genuine` for a Kafka clear's delete. A restore of etcd had cut that clear short, and the run ended before the rescan that follows a restore, with no watermark since. So the delete was probably sound, but its key was not seen to come again.
+- A loss that takes only the marker of a Kafka sink's last transaction leaves its batch in place, and so passes. The next abort, as of a probe, could then take that batch with it.
+- A seek forward past `ADD PARTITION` or `CREATE TABLE` sends readers of DDL messages rows for which they have no place. The manual says that tables which come by a seek have no message.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
 - Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
-- In an upgrade from `c298870`, a part can fall back to an old process, whose deletes have no epoch.
 - Seen: a webhook with `batch-bytes=64KiB` fell behind at less than its receiver could take.
 - An upgraded sink with `schemas=true` that was once sought now counts as having skipped rows, and may read its whole topic.
 - A webhook that was quick, and slows to three quarters of its timeout without ever missing it, keeps the size of batch that it had.
@@ -160,6 +161,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 ## Ruled out
 
+- An old puller in mid-upgrade was thought to ignore how a new Debezium sink's topic has its keys, or to write deletes with no epoch. Release `5f0f7990` does neither, and no earlier one can run beside this one.
 - Plain streams across two pullers were seen to flow on after the peer token had lost its grant. That shows again, and is no leak. Each of two pullers was given a peer token that the other lacked. The far one's `delivered_bytes_total` then stood at 480,280 through ten more rows of 60 KB, and the near one's rose by all ten. So the legs had ended, and the consumer's own puller had taken their keys over, as from any puller that is away.
   The consumer's token was still good. `TestNoRowOutlivesARevokedToken` revokes that one, under a peek, a Go consumer, plain gRPC, HTTP and a gateway.
 - `consume --ack -n` in a rolling snapshot was seen to leave a count of rows that was 0.6% too high. A run that ends within a page gets that page again, and both times count. With `-n 701`, eight runs printed 5,436 rows for 3,000, the status counted nearly as many, and none was missing. So the count is of rows sent, and the snapshot is right.
@@ -197,7 +199,6 @@ None of these has a reproduction here. [The rules](rules-apply-forwards.md#a-str
 - Seen once: creating a table's topic again restarted a Kafka sink with `UNKNOWN_TOPIC_OR_PARTITION`.
 - Seen: after a flashback, the remedy in `describe` can be refused, and the refusal asks for more flags.
 - Seen: `SIGTERM` took 38 to 59 s among faults, and pullers of 128 MiB peaked at 172 with rows of up to 1 MiB.
-- Seen: wider `--columns` sends readers of events an `ADD COLUMN`, and their old rows keep NULL.
 - By reading: a dry run judges no loss of a shard, so `apply` may still apply half a folder.
 - By reading: once its disk is full, the sorter sorts 48 MiB again for each message. And `memory.Reset` ends the other streams of its connection.
 - Not tried: Kafka's ends across an export and an import, Iceberg's faults at a REST catalog since its fixes, OpenSearch of several nodes, and unclean elections.

@@ -525,6 +525,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [Wider `--columns` left readers of DDL messages with NULL](wider-columns-leave-readers-nulls.md)
 - [A sink of events that had written no table left its copies unfilled](events-with-no-table-leave-copies-empty.md)
 - [An update of a hashed column could lose a row from a copy of all partitions](hashed-column-update-spans-partitions.md)
 - [A seek back did not take readers of DDL messages back over a DDL](seek-back-does-not-undo-ddl.md)

@@ -204,6 +204,14 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 			})
 		}
 	}
+	play("widened", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "readers=events", "--columns 'widened.t: id'")
+		r.source.run("CREATE TABLE t (id INT, a INT); INSERT t VALUES (1, 10)") // With no key, a row that stayed would be there twice.
+		r.follow(k)
+		k.expect(t, "fairfeed subscription change widened --force --columns 'widened.t: id, a'")
+		r.source.run("INSERT t VALUES (2, 20)")
+		r.mustEqual(k)
+	})
 	play("rewound_archive", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "", "--skip delete,truncate,drop")
 		r.source.run("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT t VALUES (1, 10), (2, 20); DELETE FROM t WHERE id = 1")

@@ -59,13 +59,14 @@ func (s *Service) Compare(ctx context.Context, sub *catalog.Subscription, former
 	removed := c.removed.keys().Subtract(keysOf(listed))
 	return catalog.Difference{
 		Added: c.added.keys(), Removed: removed, Changed: c.changed.keys(), Rekeyed: c.rekeyed.keys(), Narrowed: c.narrowed.keys().Union(removed),
+		Widened: c.widened.keys(),
 	}, nil
 }
 
 // comparison gathers a catalog.Difference.
 type comparison struct {
-	present, former                            audience
-	added, removed, changed, rekeyed, narrowed ids
+	present, former                                     audience
+	added, removed, changed, rekeyed, narrowed, widened ids
 	// isUnsure says that the former rules have no list for that time, so that a copy may or may not have any of their tables.
 	isUnsure bool
 	// eventsOnly says that the readers want the rows of added tables, and no others.
@@ -120,6 +121,12 @@ func (c *comparison) add(change schema.Change) {
 		c.added.add(table)
 	default:
 		c.changed.add(table)
+		had := former.Narrowed(table.Table).Columns
+		if slices.ContainsFunc(present.Narrowed(table.Table).Columns, func(column *fairfeedv1.Column) bool {
+			return !slices.ContainsFunc(had, func(old *fairfeedv1.Column) bool { return old.Id == column.Id })
+		}) {
+			c.widened.add(table)
+		}
 	}
 }
 

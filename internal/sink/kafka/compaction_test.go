@@ -73,3 +73,15 @@ func TestAPurgeFindsTheRowsThatCompactionHasLeft(t *testing.T) {
 	must(t, w.list(newDefinition(6, "u")))
 	f.expectRows(`{"database":"shop","table":"u","key":{"id":"1"}}`)
 }
+
+func TestABatchThatCompactionHasThinnedOrRemovedIsNotLost(t *testing.T) {
+	f := newFixture(t)
+	w := f.begin(debezium, 8)
+	must(t, f.alter("orders", "compression.type", "zstd"), deliver(w, "k1=1", "k2=1", "k3=1"))
+	for i, later := range [][]string{{"k1=2", "k3=2"}, {"k2=2"}} {
+		must(t, deliver(f.begin(debezium, uint64(9+i), withID(9)), later...))
+		f.compactAll(3)
+		must(t, w.withTimeout(func() error { return w.verifyEnds(w.ctx, &w.description, 0, -1) }))
+		w.ends.doubtLatest()
+	}
+}

@@ -49,6 +49,8 @@ type Difference struct {
 	Changed, Rekeyed keys.Set
 	// It has rows or values of Narrowed that the new rules withhold.
 	Narrowed keys.Set
+	// Widened has those of Changed that gain a column.
+	Widened keys.Set
 }
 
 // OwedByRules returns what the changes of rules after an edition ask of a position at ts: rows, and clears that bring none.
@@ -65,6 +67,9 @@ func (s *Subscription) OwedByRules(ctx context.Context, tables Definitions, edit
 		rows, removed = rows.Union(difference.Rekeyed), removed.Union(difference.Removed)
 		if edit.Brings >= fairfeedv1.Edit_BRINGS_CHANGED && !s.SinkKind().EventsOnly {
 			rows = rows.Union(difference.Changed)
+		}
+		if edit.Brings >= fairfeedv1.Edit_BRINGS_CHANGED && s.SinkKind().RunsDDLs { // No statement could fill that column.
+			rows = rows.Union(difference.Widened)
 		}
 		if edit.Brings == fairfeedv1.Edit_BRINGS_ALL {
 			rows = rows.Union(difference.Added)

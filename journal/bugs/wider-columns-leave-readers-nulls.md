@@ -1,0 +1,13 @@
+# Wider `--columns` left readers of DDL messages with NULL
+
+**Found by** an independent model-run test, as a lead. The test below then showed it.
+
+**How it showed** A sink had `ddl=true&readers=events`, and `change --columns` added a column. Readers got an `ADD COLUMN`, and their old rows kept NULL in it.
+
+**Cause** New rules owed readers of events no rows, although no statement can fill such a column.
+
+**Fix** For readers who run the messages, a table that gains a column by new rules is emptied and sent again, unless the change has `--changes-only`.
+
+**Cost** That scan.
+
+**Test** The case `widened` of `TestAReaderWhoRunsTheMessagesHasTheSourcesRows`.
