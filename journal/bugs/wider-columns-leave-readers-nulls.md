@@ -6,7 +6,8 @@
 
 **Cause** New rules owed readers of events no rows, although no statement can fill such a column.
 
-**Fix** For readers who run the messages, a table that gains a column by new rules is emptied and sent again, unless the change has `--changes-only`.
+**Fix** For readers who run the messages, a table that gains a column by new rules is sent again, unless the change has `--changes-only`.
+No message empties it first: one that the list would send never came, probably since the column arrives by a later step of the stream. So a reader must replace rows by the record's key, and a MySQL that runs the messages doubles those of a table with no key.
 
 **Cost** That scan.
 

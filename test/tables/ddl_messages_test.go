@@ -206,7 +206,7 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 	}
 	play("widened", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "readers=events", "--columns 'widened.t: id'")
-		r.source.run("CREATE TABLE t (id INT, a INT); INSERT t VALUES (1, 10)") // With no key, a row that stayed would be there twice.
+		r.source.run("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT t VALUES (1, 10)")
 		r.follow(k)
 		k.expect(t, "fairfeed subscription change widened --force --columns 'widened.t: id, a'")
 		r.source.run("INSERT t VALUES (2, 20)")

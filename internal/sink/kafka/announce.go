@@ -179,8 +179,7 @@ func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
 			sameTable := before.Id == table.Id
 			matchColumns(before, table)
 			// An archive gives up values only for a DROP COLUMN of their own table.
-			ids := schema.PhysicalIDs(table)
-			withheld := w.part.Scope().Changed.Overlaps(row.Range(ids[0]))
+			withheld := w.part.Scope().Changed.Overlaps(row.Range(schema.PhysicalIDs(table)[0]))
 			if w.part.Skips.Any() && (withheld || !sameTable) && !hasColumnsOf(table, before) {
 				changes = append(changes, w.setAside(before, w.notice.Epoch), &fairfeedv1.TableChange{After: table})
 				continue
@@ -189,9 +188,7 @@ func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
 				table = unpartitioned(table)
 			}
 			before.Partitioning = table.Partitioning // The rows that readers have need not fit other partitions.
-			// Readers of events get no deletes before a table's rows come again.
-			comesAgain := w.eventsOnly && !w.part.Skips.Any() && len(row.Ranges(ids).Subtract(w.part.Scope().Owed)) == 0
-			changes = append(changes, &fairfeedv1.TableChange{Before: before, After: table, Emptied: comesAgain && !hasColumnsOf(before, table)})
+			changes = append(changes, &fairfeedv1.TableChange{Before: before, After: table})
 		}
 	}
 	return w.announce(append(w.makeRoom(changes, w.tables.TS+1), changes...), true)
