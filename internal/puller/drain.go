@@ -11,8 +11,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 )
 
-// A puller that has handed its slices over stops once no leg has left it for legPatience.
-const legPatience, legPoll = 15 * time.Second, 100 * time.Millisecond
+// A puller that has handed its slices over stops once none of its log has been read for copyPatience, and no leg has left it for legPatience.
+const copyPatience, legPatience, legPoll = 30 * time.Second, 15 * time.Second, 100 * time.Millisecond
 
 // Drain hands the puller's slices over with their logs, and gives their streams time to follow. Run must be running.
 func (p *Puller) Drain(ctx context.Context) error {
@@ -27,10 +27,10 @@ func (p *Puller) Drain(ctx context.Context) error {
 	return nil
 }
 
-// awaitHeirs waits until the owners have copied what they need of the log, or until none has read any for legPatience.
+// awaitHeirs waits until the owners have copied what they need of the log, or until none has read any for copyPatience.
 // It goes by the latest layout, since an owner may itself be leaving.
 func (p *Puller) awaitHeirs(ctx context.Context) {
-	for began := time.Now(); min(time.Since(began), time.Since(p.legs.LastLent())) < legPatience; {
+	for began := time.Now(); min(time.Since(began), time.Since(p.legs.LastLent())) < copyPatience; {
 		view := p.member.View()
 		copies := func(member cluster.Info) bool {
 			if member.Address == p.config.Advertise || member.Protocol < version.Protocol || p.health.Of(member.Address).Gone {

@@ -45,8 +45,8 @@ type fleet struct {
 
 type member struct {
 	*puller
-	conn *grpc.ClientConn
-	late atomic.Bool
+	conn           *grpc.ClientConn
+	late, draining atomic.Bool
 	// beforeSend is called before each message of an excerpt, and may end that.
 	beforeSend atomic.Pointer[func(context.Context) error]
 }
@@ -60,7 +60,7 @@ func (f *fleet) start(name string) *member {
 	dial := func(name string) grpc.ClientConnInterface { return f.member(name).conn }
 	m := new(member)
 	health := func() (late, slow bool) { return m.late.Load(), false }
-	m.puller = startPullerAmong(f.t, f.seed, f.store, new(acknowledged), f.logBytes, leg.Config{Self: name, Peers: peers, Dial: dial, Health: health})
+	m.puller = startPullerAmong(f.t, f.seed, f.store, new(acknowledged), f.logBytes, leg.Config{Self: name, Peers: peers, Dial: dial, Health: health, Draining: m.draining.Load})
 	listener := bufconn.Listen(64 << 10)
 	server := grpc.NewServer(grpc.ForceServerCodecV2(framesCodec{encoding.GetCodecV2(protocodec.Name)}), grpc.WaitForHandlers(true),
 		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
@@ -203,6 +203,14 @@ func TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas(t *testing.T) {
 			}
 			old.stop()
 		}, 0, some},
+		"it is late, and drains": {func(f *fleet, from uint64) {
+			old := f.member("old")
+			old.late.Store(true)
+			old.draining.Store(true)
+			time.AfterFunc(20*time.Second, old.stop)
+			inherit(f, "new", from)
+			time.Sleep(21 * time.Second)
+		}, 0, some},
 		"a copy is no longer needed when its turn comes": {func(f *fleet, from uint64) {
 			f.readAt(f.member("new"), fed, from)
 			time.AfterFunc(time.Second, func() { f.member("new").log.Keep(f.ago(0)) })
@@ -220,6 +228,9 @@ func TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas(t *testing.T) {
 			f.move(f.member("third"), f.start("new"))
 			inherit(f, "new", from)
 			f.member("third").stop()
+			if annexes := f.member("new").log.Annexed(keys.Set{fed}); len(annexes) != 1 {
+				f.t.Errorf("after three moves it has the annexes %v", annexes)
+			}
 		}, 0, some},
 		"it dies":                {func(f *fleet, _ uint64) { f.member("old").stop() }, all, time.Hour},
 		"it restarts":            {func(f *fleet, _ uint64) { f.member("old").stop(); f.start("old").feed.Follow(keys.Set{fed}, f.ago(0)) }, all, time.Hour},

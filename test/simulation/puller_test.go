@@ -88,7 +88,7 @@ func startPullerAmong(t *testing.T, seed uint64, store *store, subscriptions *ac
 	p.legs = leg.NewService(leg.Config{
 		Catalog: subscriptions, Feed: p.feed, Log: log, Sends: headroom.NewGate(plenty, plenty), Backfill: pool, Refills: refills,
 		Logger: quiet, Sockets: new(headroom.Sockets), Starts: start.New(p.feed, subscriptions, layout), Offers: func(keys.Range) error { return nil }, Layout: layout,
-		CheckListed: func() error { return nil }, Self: among.Self, Peers: among.Peers, Dial: among.Dial, Health: among.Health,
+		CheckListed: func() error { return nil }, Self: among.Self, Peers: among.Peers, Dial: among.Dial, Health: among.Health, Draining: among.Draining,
 	})
 
 	ctx, cancel := context.WithCancel(t.Context())

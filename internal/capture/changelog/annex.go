@@ -11,8 +11,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
 
-// maxAnnexes bounds the open files. A puller has about six slices, and the past of each may lie in a few stretches.
-const maxAnnexes = 64
+// maxAnnexes bounds the open files. Recuts can leave the past of one slice in many pieces.
+const maxAnnexes = 256
 
 var errAnnexDropped = errors.New("the change log has no more room or no more use for these changes")
 
@@ -37,6 +37,7 @@ func (l *Log) NewAnnex(s Stretch, joins uint64) *Annex {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.mu.annexes) >= maxAnnexes {
+		l.config.Logger.Warn("the change log has too many copies of other pullers' to take one more", "keys", s.Keys().Span())
 		return nil
 	}
 	config := l.config

@@ -126,15 +126,18 @@ func (s *Service) ReadLog(request *pullerv1.ReadLogRequest, stream pullerv1.Pull
 	})
 }
 
-// holdsCopiesBack is true of a late puller, since a slice often moves to relieve that one. One that stays also
-// lets legs go first: once they have read the changes, there may be nobody left to copy them for.
+// holdsCopiesBack is true of a late puller, since a slice often moves to relieve that one. Legs go first too: once they
+// have read the changes, there may be nobody left to copy them for. A puller that drains has no later chance.
 func (s *Service) holdsCopiesBack() bool {
+	if s.config.Draining != nil && s.config.Draining() {
+		return false
+	}
 	var late bool
 	if s.config.Health != nil {
 		late, _ = s.config.Health()
 	}
 	at := s.lentToLeg.Load()
-	return late || at != nil && time.Since(*at) < maxStride && (s.config.Draining == nil || !s.config.Draining())
+	return late || at != nil && time.Since(*at) < maxStride
 }
 
 // LastLent returns when a peer was last sent part of the log.

@@ -58,14 +58,17 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 		holdings = append(holdings, some...)
 		return true
 	})
+	var chains []*chain
 	extend(holdings, func(h holding) {
-		if h.puller == s.config.Self {
-			return
-		}
-		if annex := log.NewAnnex(h.Stretch, joins); annex != nil {
-			copies = append(copies, func(ctx context.Context) error { return s.copyLog(ctx, h, annex) })
+		if h.puller != s.config.Self && !slices.ContainsFunc(chains, func(c *chain) bool { return c.prepend(h) }) {
+			chains = append(chains, &chain{h})
 		}
 	})
+	for _, c := range chains {
+		if annex := log.NewAnnex(c.whole(), joins); annex != nil {
+			copies = append(copies, func(ctx context.Context) error { return s.copyChain(ctx, *c, annex) })
+		}
+	}
 	// A peer that has older changes may have yet to resolve as far as this log's start.
 	return copies, settled && !slices.ContainsFunc(holdings, func(h holding) bool {
 		h.Until = start.Only(h.Keys())
@@ -73,8 +76,50 @@ func (s *Service) Inherit(ctx context.Context, needs keys.Timeline) (copies []fu
 	})
 }
 
-// copyLog goes at the pace of a newcomer's backlog, at both pullers.
-func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex) error {
+// chain is the holdings that one annex copies, oldest first. Each has only keys of the next, and ends just where that begins.
+// Without chains, every move would add to a slice's annexes.
+type chain []holding
+
+// prepend reports whether h leads up to the chain. It must do so at about one time, or the annex would lack watermarks.
+func (c *chain) prepend(h holding) bool {
+	oldest, set := (*c)[0], h.Keys()
+	leadsUp := slices.Equal(h.Before(oldest.Since).Keys(), set)
+	if h.Until = oldest.Since.Only(set); !leadsUp || tso.Sub(h.Until.Max(), oldest.Start()) > briefGap {
+		return false
+	}
+	*c = slices.Insert(*c, 0, h)
+	return true
+}
+
+func (c chain) whole() changelog.Stretch {
+	whole := c[len(c)-1].Stretch
+	for _, h := range c {
+		whole.Since = whole.Since.Earliest(h.Since)
+		for previous, since := range h.PreviousSince {
+			whole.PreviousSince[previous] = max(whole.PreviousSince[previous], since)
+		}
+	}
+	return whole
+}
+
+func (s *Service) copyChain(ctx context.Context, c chain, annex *changelog.Annex) error {
+	for i, h := range c {
+		// The keys that h lacks, or ends early, have come only to where the later holdings begin.
+		most := uint64(math.MaxUint64)
+		for _, later := range c[i+1:] {
+			most = min(most, later.Start())
+		}
+		if err := s.copyLog(ctx, h, annex, most); err != nil {
+			annex.Abandon()
+			return err
+		}
+	}
+	annex.Finish()
+	return nil
+}
+
+// copyLog goes at the pace of a newcomer's backlog, at both pullers. It vouches for no timestamp above most.
+func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex, most uint64) error {
 	began, bytes := time.Now(), 0
 	t := turn{lane: queue.BySize(queue.Page, s.config.Feed.Count(h.Keys()).Total), rank: h.Start()}
 	var isLarge bool
@@ -97,14 +142,9 @@ func (s *Service) copyLog(ctx context.Context, h holding, annex *changelog.Annex
 		take: func(message *pullerv1.ReadResponse) error {
 			defer release()
 			bytes += len(message.Changes)
-			return annex.Add(message.Changes, message.ResolvedTs, time.Duration(message.CoversNs))
+			return annex.Add(message.Changes, min(message.ResolvedTs, most), time.Duration(message.CoversNs))
 		},
 	})
-	if err != nil {
-		annex.Abandon()
-	} else {
-		annex.Finish()
-	}
 	if covers := tso.Sub(h.Until.Max(), h.Start()); covers > maxStride {
 		s.config.Logger.Info("copied a slice's log", "from", h.puller, "keys", h.Keys().Span(), "covers", covers, "bytes", bytes, "took", time.Since(began), "error", err)
 	}
