@@ -26,7 +26,7 @@ const (
 	calmAfter = 3 * time.Second
 	// While other work waits for the link, they may take contendedShare of what the first copy leaves.
 	contendedShare = 0.1
-	// Shards' rates are known sampledAfter they go live. It waits for that unless its link carries ampleLink times what comes in.
+	// Shards' rates are known sampledAfter they go live. It waits for that if its link carries under ampleLink times what comes in, or its processors lack room.
 	sampledAfter, ampleLink = 15 * time.Second, 4
 
 	// What was given up is taken up again after firstRest of room. That doubles, up to lastRest, unless it is then kept for keptLong.
@@ -170,7 +170,7 @@ func (k *Keeper) Step(r Reading) {
 	case processorsFull && len(k.held.Subtract(k.registered)) > 0: // Registering may be all that does not fit.
 		k.giveUp(capacity.CPU, k.held.Intersect(k.registered))
 		k.processorsFull, k.behind = 0, 0
-	case processorsFull || crowdsOutBulk:
+	case processorsFull:
 		k.giveUp(capacity.CPU, nil)
 	case outboundFull: // it could serve no more streams, and a copy that is ready would draw them
 		k.giveUp(capacity.OutboundLink, nil)
@@ -183,9 +183,12 @@ func (k *Keeper) Step(r Reading) {
 		k.giveUp(machine, nil)
 	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
 		k.giveUp(capacity.Memory, k.trimmed(room))
+	case crowdsOutBulk:
+		k.shrink(k.perLook(r))
 	case r.Recovering || r.Queued || r.Owed || late:
-	case k.now >= max(k.restsUntil, k.nextLook) && (k.now-k.recoveredAt >= sampledAfter || k.limit() > ampleLink*r.LiveBytes):
-		k.takeUp(room, k.Registrations(r))
+	case k.now >= max(k.restsUntil, k.nextLook) && (k.now-k.recoveredAt >= sampledAfter || k.isAmple(r)):
+		room.atOnce = k.perLook(r)
+		k.takeUp(room)
 	case k.reordered && len(k.held) > 0:
 		k.exchange()
 	}
@@ -292,10 +295,13 @@ func (k *Keeper) exchange() {
 func (k *Keeper) heldOf(set keys.Set) keys.Set   { return set.Intersect(k.held.Meeting(set.Span())) }
 func (k *Keeper) lackedOf(set keys.Set) keys.Set { return set.Subtract(k.held.Meeting(set.Span())) }
 
-// takeUp adds no more than can be registered until its next look, since each shard's route costs the processors too.
-func (k *Keeper) takeUp(room allowance, perTick int) {
+// isAmple reports whether it need not know the shards' rates, since it has room for all. Once it has begun, its own registrations fill the processors.
+func (k *Keeper) isAmple(r Reading) bool {
+	return k.limit() > ampleLink*r.LiveBytes && (len(k.held) > 0 || k.processorRoom(r) >= k.survey.Own.traffic())
+}
+
+func (k *Keeper) takeUp(room allowance) {
 	var added keys.Set
-	room.atOnce = min(perTick, k.MaxShards) * int(time.Second/Tick)
 	added, k.lacks = k.fill(k.survey.Pieces, room, k.size, k.lackedOf)
 	if k.lacks == capacity.CPU && k.now-k.recoveredAt < calmAfter {
 		k.lacks = "" // it is too soon to say

@@ -3,6 +3,8 @@ package standby
 import (
 	"math"
 	"time"
+
+	"github.com/fairfeed/fairfeed/internal/model/capacity"
 )
 
 // registrationCost is about what one takes of a puller's processors. See journal/next-limit.md.
@@ -18,4 +20,19 @@ func (k *Keeper) Registrations(r Reading) int {
 		return math.MaxInt
 	}
 	return max(int((k.Cores-r.Cores)*float64(Tick/registrationCost)), 1)
+}
+
+// perLook returns how many shards to take up or let go in a second. Their routes and their deregistrations cost the processors too.
+func (k *Keeper) perLook(r Reading) int {
+	return min(k.Registrations(r), k.MaxShards) * int(time.Second/Tick)
+}
+
+// shrink lets so many shards go, the least urgent first, unless it has just done so.
+func (k *Keeper) shrink(shards int) {
+	if k.now < k.nextLook || shards == 0 {
+		return
+	}
+	kept, _ := k.fill(k.survey.Pieces, allowance{shards: k.size.Shards - shards, bytes: math.Inf(1), traffic: math.Inf(1)}, Size{}, k.heldOf)
+	k.giveUp(capacity.CPU, kept)
+	k.nextLook = k.now + time.Second
 }

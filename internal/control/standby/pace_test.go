@@ -24,30 +24,35 @@ func TestRegistrationsLeaveRoomWhateverTheyCost(t *testing.T) {
 	}
 }
 
-func TestOnlyACopyThatFillsTheProcessorsGivesWayToASnapshot(t *testing.T) {
-	for firstCopyCores, keeps := range map[float64]bool{1: true, 2.4: false} {
-		m := newModel(t, 1e9)
-		m.Cores = 4
-		m.survey.Own.ChangesPerSecond = leastTraffic
-		m.survey.Load = new(Load)
-		for i := range 10 {
-			m.survey.Load.Add(span(i, i+1).Start, Size{sliceShards, leastTraffic / 10})
-		}
-		m.trouble = func(r *Reading) {
-			r.Cores = firstCopyCores * (1 + followShare*m.size.traffic()/m.survey.Own.traffic())
-		}
-		m.run(time.Minute)
-		held := m.size.Shards / sliceShards
-		if held == 0 || (held == 10) != keeps {
-			t.Fatalf("with %v cores for the first copy it holds %d slices", firstCopyCores, held)
-		}
-		m.trouble = func(r *Reading) { r.Cores, r.BulkWaitsForProcessors = 3.6, true }
-		if m.expectAfter(bulkPatience-Tick, held); !keeps {
-			held = 0
-		}
-		m.expectAfter(Tick, held)
-		m.expectAfter(10*time.Minute, held)
+// newBusyModel has four cores, of which its first copy takes so many.
+func newBusyModel(t *testing.T, firstCopyCores float64) *model {
+	m := newModel(t, 1e9)
+	m.Cores, m.survey.Own.ChangesPerSecond, m.survey.Load = 4, leastTraffic, new(Load)
+	for i := range 10 {
+		m.survey.Load.Add(span(i, i+1).Start, Size{sliceShards, leastTraffic / 10})
 	}
+	m.trouble = func(r *Reading) {
+		r.Cores = firstCopyCores * (1 + followShare*m.size.traffic()/m.survey.Own.traffic())
+	}
+	return m
+}
+
+func TestOnlyACopyThatFillsTheProcessorsGivesWayToASnapshot(t *testing.T) {
+	scan := func(r *Reading) { r.Cores, r.BulkWaitsForProcessors = 3.95, true } // The rest is enough for 1,660 shards a second.
+	whole := newBusyModel(t, 1)
+	whole.expectAfter(5*time.Second, 10)
+	whole.trouble = scan
+	whole.expectAfter(10*time.Minute, 10)
+
+	part := newBusyModel(t, 2.4)
+	part.expectAfter(sampledAfter-Tick, 0) // It cannot yet tell which shards are quiet.
+	part.expectAfter(time.Minute, 6)
+	part.trouble = scan
+	part.expectAfter(bulkPatience-Tick, 6)
+	for _, held := range []int{4, 2, 0} {
+		part.expectAfter(time.Second, held)
+	}
+	part.expectAfter(10*time.Minute, 0)
 }
 
 func TestNoMoreIsTakenUpThanCanBeRegistered(t *testing.T) {
