@@ -202,3 +202,8 @@ None of these has a reproduction here. [The rules](rules-apply-forwards.md#a-str
 - By reading: a dry run judges no loss of a shard, so `apply` may still apply half a folder.
 - By reading: once its disk is full, the sorter sorts 48 MiB again for each message. And `memory.Reset` ends the other streams of its connection.
 - Not tried: Kafka's ends across an export and an import, Iceberg's faults at a REST catalog since its fixes, OpenSearch of several nodes, and unclean elections.
+
+## A destination that needs over 8 s
+
+A sink's check has 8 s, whatever `--timeout` says, so such a destination cannot be given to a subscription. Tests met this on cold servers and starved cores, and now create a few sinks at a time.
+Following the caller's deadline was not built: the check waits for every runner, so one that is frozen would then hold a command for the whole timeout.

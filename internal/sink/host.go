@@ -184,11 +184,7 @@ func (h *Host) Ready() error {
 func (h *Host) Run(ctx context.Context) {
 	var listing, workers sync.WaitGroup
 	defer listing.Wait()
-	defer func() {
-		if !finishes(ctx, exitPatience, workers.Wait) {
-			h.Logger.Warn("leaving behind a sink that hangs at its destination")
-		}
-	}()
+	defer workers.Wait()
 	listing.Go(func() { h.roster.Run(ctx) })
 	ticker := time.NewTicker(reviewInterval)
 	defer ticker.Stop()
@@ -208,6 +204,8 @@ func (h *Host) Run(ctx context.Context) {
 		return outcome
 	}}
 	running := map[task]*delivery{}
+	// A part stays listed until its last write has ended, so that an operator knows when a pause has taken hold.
+	leaving := map[task]*delivery{}
 	for ctx.Err() == nil {
 		view, sinks := h.roster.View(), h.Catalog.Sinks()
 		owners := assign(sinks, view.Runners)
@@ -218,13 +216,21 @@ func (h *Host) Run(ctx context.Context) {
 			if owners[t] != h.Self {
 				d.stop()
 				delete(running, t)
+				leaving[t] = d
 			}
 		}
+		maps.DeleteFunc(leaving, func(_ task, d *delivery) bool { return d.ended.Load() })
 		for t, owner := range owners {
 			if owner == h.Self && running[t] == nil {
 				d := newDelivery(ctx, h, t)
 				running[t] = d
-				workers.Go(d.run)
+				workers.Go(func() {
+					if !finishes(d.ctx, exitPatience, d.run) {
+						d.logger.Warn("leaving behind a sink that hangs at its destination")
+					}
+					d.ended.Store(true)
+					h.changed.Raise()
+				})
 			}
 		}
 		h.comparisons.setRoom(h.capacity - len(running))
@@ -232,7 +238,9 @@ func (h *Host) Run(ctx context.Context) {
 		for t, d := range running {
 			states[t] = fairfeedv1.SinkStatus_State(d.status().State)
 		}
-		h.roster.Report(statuses(running), fit.review(sinks, view.Runners, states, *cpu.Load()))
+		listed := maps.Clone(leaving)
+		maps.Copy(listed, running)
+		h.roster.Report(statuses(listed), fit.review(sinks, view.Runners, states, *cpu.Load()))
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:

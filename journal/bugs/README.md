@@ -858,6 +858,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Statuses and alerts
 
+- [A paused sink's status named no runner while the part still wrote](paused-sink-still-writes.md)
 - [A consumer that hung behind a proxy seemed not to be connected](proxied-consumer-seems-absent.md)
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)
 - [A status could miss a scan, or misjudge its wait](scans-have-false-statuses.md)
