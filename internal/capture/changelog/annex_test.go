@@ -105,7 +105,7 @@ func TestAFullDiskDropsWhatIsReservedLast(t *testing.T) {
 func TestOnlyWhatIsReservedEndangersAReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, t.TempDir(), 16<<20)
-		for len(f.all) < 13<<10 {
+		for len(f.all) < 14<<10 {
 			f.grow(10)
 		}
 		for _, reserved := range []bool{false, true} {

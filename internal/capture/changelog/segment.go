@@ -94,7 +94,7 @@ func (l *Log) isReservedLocked(span keys.Range, highTS uint64) bool {
 }
 
 // Endangers reports whether the changes above ts are on a disk that may soon have to drop some of what is reserved.
-// That is once it has two thirds of it: one of three pullers may leave, and its heirs then hold half as much again.
+// That is once four fifths are reserved. A reader that is told sooner delays its own snapshot, often for nothing.
 func (l *Log) Endangers(ts uint64) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -115,7 +115,7 @@ func (s *spiller) noteTight() {
 			bytes -= seg.file.Size()
 		}
 	}
-	s.mu.tight = bytes > s.config.Disk.Limit()/3*2
+	s.mu.tight = bytes > s.config.Disk.Limit()/5*4
 }
 
 // beginsByLocked reports whether the first changes of set above ts are still there. If they are not, none

@@ -36,7 +36,9 @@ func (d *demand) learn(r *read, slots int) {
 	if r.slotTime == 0 {
 		return
 	}
-	r.job.pool.lastPage.Store(new(time.Now()))
+	if r.job.routes.readsWidely() {
+		r.job.pool.lastPage.Store(new(time.Now()))
+	}
 	switch d.slotsFull = r.slotWait*freeSlotParts >= r.slotTime; {
 	case d.slotsFull:
 		d.extraPages = max(d.extraPages-1, 0)

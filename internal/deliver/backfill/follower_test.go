@@ -93,6 +93,20 @@ func TestOnlyASnapshotThatWaitsForSlotsAsksForOtherZones(t *testing.T) {
 	}
 }
 
+func TestAJobThatWaitsForItsLastNodesLeavesItsZoneToOthers(t *testing.T) {
+	for busy, want := range map[int]bool{1: false, 3: false, 20: true} {
+		var r router
+		for i := range 60 {
+			if r.nodes = append(r.nodes, new(node)); i < busy {
+				r.nodes[i].reads = map[*task]struct{}{new(task): {}}
+			}
+		}
+		if r.readsWidely() != want {
+			t.Errorf("with %d of 60 nodes in use, it reads widely: %t", busy, !want)
+		}
+	}
+}
+
 func TestASnapshotIsWholeThoughFollowersFail(t *testing.T) {
 	for seed := range uint64(10) {
 		store := newFakeStore(seed, 60)

@@ -28,9 +28,9 @@ import (
 // pollInterval is how often a job looks at what raises no event: back-offs, silent nodes and its share of memory.
 const pollInterval = 100 * time.Millisecond
 
-// Other zones take over a zone's slots once its pullers have had no page for scanningFor. Pullers' shares of a snapshot
-// always differ, and a shorter tail is not worth the bytes. See journal/zone-bytes.md.
-const scanningFor = 15 * time.Second
+// Other zones take over a zone's slots once its pullers have had no page for scanningFor, but from a few last nodes.
+// Pullers' shares of a snapshot always differ, and a shorter tail is not worth the bytes. See journal/zone-bytes.md.
+const scanningFor, fewNodesParts = 5 * time.Second, 8
 
 // Store is the part of tikv.Store that jobs use.
 type Store interface {
@@ -67,7 +67,7 @@ type Pool struct {
 	unbounded atomic.Int64
 	// lastMeanBytes is the latest meanBytes of any job, from which the next one starts.
 	lastMeanBytes atomic.Int64
-	// lastPage is when a snapshot last had one.
+	// lastPage is when a job that reads widely last had one.
 	lastPage atomic.Pointer[time.Time]
 	// readsByNode has the allReads of each.
 	readsByNode sync.Map
@@ -78,7 +78,7 @@ type Pool struct {
 // Jobs returns how many are running.
 func (p *Pool) Jobs() int { return int(p.jobs.Load()) }
 
-// Scanning reports whether a snapshot has had a page within scanningFor.
+// Scanning reports whether a job that reads widely has had a page within scanningFor.
 func (p *Pool) Scanning() bool {
 	last := p.lastPage.Load()
 	return last != nil && time.Since(*last) < scanningFor

@@ -285,6 +285,15 @@ func (r *router) poll(ctx context.Context) {
 	r.lookAhead(ctx)
 }
 
+// readsWidely reports whether the job uses more than a few of its nodes. The read that has just returned counts as one.
+func (r *router) readsWidely() bool {
+	used := 1
+	for _, n := range r.nodes {
+		used += min(len(n.reads), 1)
+	}
+	return used*fewNodesParts >= len(r.nodes)
+}
+
 // window returns how many tasks the job may have in hand, if they are read one by one.
 func (r *router) window() int {
 	return min(max(tasksPerSlot*r.pool.Slots.Cap()*len(r.nodes), minTasks), maxTasks)
