@@ -65,6 +65,8 @@ Seeds 79101 to 79115 ran three at a time, on four cores of a machine at a load o
 
 ## For whoever makes a hand-over keep the log
 
+[That is done](logs-follow-slices.md), and the three rules are gone.
+
 - Three rules exist only because a move loses the log: `canWait` with `covers` and `lateLegPatience`, `puller/handovers.go`, and the case of `pick` for a leg that is `losing`. Once a new owner can read a peer's log, delete all three.
 - A slow former owner is a slow source of its log too. Keep the store as the other choice.
 - `noteTakers` gives a successor ten checks after its shards are live. Copying a log must count as filling, or the hand-over will seem stuck.

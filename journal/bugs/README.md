@@ -36,6 +36,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Streams that hold up others
 
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
+- [A dropped table's last changes come from the store after a drain](dropped-tables-log-is-not-copied.md)
 - [A debt of tables that outgrew the disk was read again for each DDL](table-debt-is-read-again-for-each-ddl.md) (partly fixed)
 
 ### Memory
@@ -153,6 +154,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The cluster
 
+- [A late puller drained without handing over its log](late-puller-drained-without-its-log.md)
+- [After a few rolling restarts, drains stopped copying the log](restarts-used-up-annexes.md)
+- [A move or a drain threw the slice's log away](moves-threw-the-log-away.md)
 - [A replacement that joined before the dead puller's lease had lapsed did not get its slices](early-replacement-gets-no-seat.md)
 - [A puller that had limped never got work again](recovered-puller-never-gets-work.md)
 - [One consumer's thin link took healthy pullers' keys](thin-consumer-link-empties-pullers.md)

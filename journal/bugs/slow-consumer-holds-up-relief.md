@@ -6,8 +6,6 @@
 
 **Cause.** A hand-over waited up to three minutes for late legs to reach the successor's log, whoever else was waiting. With that mended, one run on crowded cores still lagged 28 s. By reading, a leg that is over 10 s behind stayed with its starved former owner until it reached the new owner's log, and lost ground all the way.
 
-**Fix.** A hand-over waits for late legs only while every puller has room. A piece that keeps losing ground at a slow puller goes to the owner, though that must read the store.
+**Fix.** At first a hand-over waited for late legs only while every puller had room, and the rest read the store. Now [the log goes with the slice](../logs-follow-slices.md), and none waits.
 
-**Cost.** After such a hand-over, a late stream that opens anew reads its backlog from the store. It was not measured at full size.
-
-**Tests.** `cluster.TestAHandOverWaitsForNoLateLegWhileAPullerLacksRoom` and `merge.TestALegThatLosesGroundAtASlowFormerOwnerReadsTheStoreAtTheNewOne`.
+**Tests.** `simulation.TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas` has a lender that is late, and one that freezes.

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	pullerv1 "github.com/fairfeed/fairfeed/api/fairfeed/puller/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/deliver/leg"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -91,6 +92,13 @@ func (f *fleet) stopAll() {
 	for _, m := range f.members {
 		m.stop()
 	}
+}
+
+func (f *fleet) end() {
+	f.stopAll()
+	f.stop()
+	f.stopStore()
+	time.Sleep(time.Minute) // for reads that were left to finish
 }
 
 // framesCodec sends a leg's frames as they are, like a puller's port.
@@ -254,13 +262,26 @@ func TestAReaderThatIsBehindAMoveReadsNoHistoryThatAPullerHas(t *testing.T) {
 						t.Errorf("the store was asked for %v of history", asked)
 					}
 				})
-				f.stopAll()
-				f.stop()
-				f.stopStore()
-				time.Sleep(time.Minute) // for reads that were left to finish
+				f.end()
 			})
 		})
 	}
+}
+
+func TestAnHeirCopiesKeysThatNobodyFollowsAnyMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fleet{world: newWorld(t, 0), logBytes: plenty, members: make(map[string]*member)}
+		old, heir, from := f.start("old"), f.start("new"), f.ago(0)
+		old.feed.Follow(keys.Set{fed}, from)
+		f.writeFor(10 * time.Second)
+		old.feed.Retain(nil)
+		wrong := heir.inherit(fed, from)
+		if len(heir.log.Annexed(keys.Set{fed})) == 0 {
+			wrong = errors.New("it has copied nothing")
+		}
+		testtool.KnownIssue(t, "dropped-tables-log-is-not-copied", wrong)
+		f.end()
+	})
 }
 
 // TestLogsThatAreLent has three pullers take and let go of keys, copy each other's logs, restart, slow down and lose files, while
