@@ -38,7 +38,7 @@ func giveUp(<-chan struct{}) error { return context.Canceled }
 func (f *fixture) contend() {
 	f.turns = headroom.NewGate(1, 4*maxTurnBytes)
 	f.turns.Settle(queue.Cost{Memory: 3 * maxTurnBytes})
-	f.turns.Ask(headroom.Request{Rank: math.MaxUint64, Cost: queue.Cost{Memory: 2 * maxTurnBytes}})
+	f.turns.Ask(headroom.Request{Lane: queue.Lane{Class: queue.Page}, Rank: math.MaxUint64, Cost: queue.Cost{Memory: 2 * maxTurnBytes}})
 }
 
 func (f *fixture) turnsTaken() int64 { return f.turns.Used().Memory / maxTurnBytes }
