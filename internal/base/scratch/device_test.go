@@ -55,3 +55,20 @@ func TestADiskThatHangsFailsUntilItAnswersAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileIsOverdueWhileItWaitsForTheDevice(t *testing.T) {
+	disk := Open(t.TempDir(), 1<<30)
+	disk.device.writingBack.Lock()
+	file, _ := write(t, disk)
+	defer file.Remove()
+	await := func(bytes int64) {
+		for deadline := time.Now().Add(time.Minute); file.Overdue() != bytes; time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%d bytes are overdue, want %d", file.Overdue(), bytes)
+			}
+		}
+	}
+	await(file.length)
+	disk.device.writingBack.Unlock()
+	await(0)
+}

@@ -10,17 +10,18 @@ import (
 const (
 	// writeBackAfter gathers small writes, and spares the disk a file that is soon removed. It outlasts the
 	// few seconds of changes that a log keeps with no reader behind, which wide rows push out of its memory.
-	writeBackAfter = 6 * time.Second
+	writeBackAfter = 4 * time.Second
 	// writeBackBytes is the most that another program's sync finds ahead of it.
 	writeBackBytes = 4 << 20
 )
 
 // writeback is how far a file has reached the disk.
 type writeback struct {
-	planned atomic.Bool
-	end     atomic.Int64
-	// done is guarded by the device's writingBack.
-	done int64
+	planned   atomic.Bool
+	end, done atomic.Int64
+	// due counts the writebacks that have come due and not ended. There has been one since dueAt.
+	due   atomic.Int32
+	dueAt atomic.Pointer[time.Time]
 }
 
 func (f *File) planWriteBack() {
@@ -32,14 +33,28 @@ func (f *File) planWriteBack() {
 }
 
 func (d *device) writeBack(file osFile, w *writeback) {
+	if w.due.Add(1) == 1 {
+		now := time.Now()
+		w.dueAt.Store(&now)
+	}
+	defer w.due.Add(-1)
 	d.writingBack.Lock()
 	defer d.writingBack.Unlock()
 	w.planned.Store(false)
-	for end := w.end.Load(); w.done < end; {
-		bytes := min(end-w.done, writeBackBytes)
-		if syncRange(file, w.done, bytes) != nil {
+	for end := w.end.Load(); w.done.Load() < end; {
+		bytes := min(end-w.done.Load(), writeBackBytes)
+		if syncRange(file, w.done.Load(), bytes) != nil {
 			return // The file was removed, or a read will find out what is lost.
 		}
-		w.done += bytes
+		w.done.Add(bytes)
 	}
+}
+
+// Overdue returns the bytes that have waited over a second for the device. Removing the file spares the device those.
+func (f *File) Overdue() int64 {
+	w := &f.writeback
+	if at := w.dueAt.Load(); w.due.Load() == 0 || at == nil || time.Since(*at) <= time.Second {
+		return 0
+	}
+	return w.end.Load() - w.done.Load()
 }

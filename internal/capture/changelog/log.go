@@ -203,6 +203,9 @@ type Stats struct {
 	DiskError error
 }
 
+// DiskIsSlow reports whether changes were lately dropped because the disk took too few.
+func (s Stats) DiskIsSlow() bool { return errors.Is(s.DiskError, errSlowDisk) }
+
 // Stats may be called at any time.
 func (l *Log) Stats() Stats {
 	l.mu.RLock()

@@ -129,3 +129,43 @@ func TestASlowDiskLosesWhatIsUnreadAndThenTheHeaviestSlice(t *testing.T) {
 		}
 	})
 }
+
+// Each quarter's files are overdue by half of what is allowed, the third's by a little more. Only the last quarter has a reader.
+func TestADeviceThatIsBehindIsSparedTheLargestSlicesThatNobodyAwaits(t *testing.T) {
+	for overdueEach, wantLost := range map[int64][]bool{
+		overdueBytes / 5:  {false, false, false, false},
+		overdueBytes / 4:  {false, false, true, false},
+		overdueBytes * 10: {true, true, true, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			config := Config{Disk: scratch.Open(t.TempDir(), plenty), MemoryBytes: 4 * memoryBytes, Logger: slog.New(slog.DiscardHandler)}
+			f := &fixture{Log: New(config), t: t}
+			f.SetSlices(quarters)
+			reader, s := f.seek(lastQuarter, 0), spiller{Log: f.Log}
+			for range 200 {
+				var encoded []byte
+				for _, k := range []int{5, 15, 25, 35} {
+					c := change.Change{Key: []byte(key(k)), CommitTS: uint64(len(f.all) + 1), Value: make([]byte, 10<<10)}
+					f.all, encoded = append(f.all, c), change.Append(encoded, &c)
+				}
+				for f.Append(encoded); s.spillOldest(); {
+				}
+			}
+			overdue := make(map[*scratch.File]int64)
+			for i, seg := range s.mu.segments[len(s.mu.segments)-4:] {
+				overdue[seg.file] = overdueEach + []int64{0, 0, 1, 0}[i]
+			}
+			s.relieveDisk(func(file *scratch.File) int64 { return overdue[file] })
+			s.freeSegments()
+			for i, start := range quarters {
+				set := keys.Set{{Start: start, End: append(quarters[1:], keys.Infinity)[i]}}
+				if floor := f.FloorOf(set); (floor > 0) != wantLost[i] || f.finish(f.seek(set, floor)) != nil {
+					t.Errorf("with %d bytes overdue, quarter %d has a floor of %d, or cannot be read from there", overdueEach, i, floor)
+				}
+			}
+			if err := f.finish(reader); err != nil || f.Stats().DiskIsSlow() != wantLost[2] {
+				t.Errorf("with %d bytes overdue, the reader got %v, and the disk's error is %v", overdueEach, err, f.Stats().DiskError)
+			}
+		})
+	}
+}

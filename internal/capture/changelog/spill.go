@@ -20,6 +20,8 @@ const (
 	chunkBytes = 32 << 10
 	// One part in spareParts of the disk is left free, so that its other users can grow while the log gives way.
 	spareParts = 16
+	// overdueBytes is well below what makes the kernel hold up every writer, which is a tenth of the memory or more.
+	overdueBytes = 1 << 30
 )
 
 // spiller is the only one to change the list of segments, and so reads it without the mutex.
@@ -67,15 +69,19 @@ func (l *Log) Run(ctx context.Context) {
 			checked = time.Now()
 			l.checkDisk()
 		}
-		l.dropUnwanted()
-		for trimmed := time.Now(); ctx.Err() == nil && s.spillOldest(); s.freeSegments() {
+		for trimmed := s.trim(); ctx.Err() == nil && s.spillOldest(); s.freeSegments() {
 			if time.Since(trimmed) >= trimInterval { // Under wide rows this loop may never end.
-				trimmed = time.Now()
-				l.dropUnwanted()
+				trimmed = s.trim()
 			}
 		}
-		s.freeSegments()
 	}
+}
+
+func (s *spiller) trim() time.Time {
+	s.dropUnwanted()
+	s.relieveDisk((*scratch.File).Overdue)
+	s.freeSegments()
+	return time.Now()
 }
 
 // giveWay frees a file for another user of the disk, and reports whether there was one.
@@ -167,15 +173,64 @@ func (s *spiller) spillOldest() bool {
 	return true
 }
 
-// sliceRun is one slice's changes in a block.
+// relieveDisk gives up the oldest files of slices that no reader awaits, until the device is at most overdueBytes behind.
+// Left alone they would fill the kernel's cache, and then the newest changes could not be written either.
+func (s *spiller) relieveDisk(overdue func(*scratch.File) int64) {
+	var runs []sliceRun
+	excess, last := int64(-overdueBytes), make(map[keys.Range]*segment)
+	for _, seg := range s.mu.segments {
+		if bytes := overdue(seg.file); bytes > 0 {
+			if last[seg.span] == nil {
+				runs = append(runs, sliceRun{span: seg.span})
+			}
+			runs[slices.IndexFunc(runs, func(run sliceRun) bool { return run.span == seg.span })].bytes += bytes
+			excess, last[seg.span] = excess+bytes, seg
+		}
+	}
+	if excess <= 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, run := range runs {
+		runs[i].need = s.needOrReserveLocked(run.span, last[run.span].end, last[run.span].highTS)
+	}
+	slices.SortFunc(runs, losesFirst)
+	for _, run := range runs {
+		if excess <= 0 || run.need == awaited {
+			return
+		}
+		excess -= run.bytes
+		s.noteFailureLocked(errSlowDisk)
+		for _, seg := range s.mu.segments[:slices.Index(s.mu.segments, last[run.span])+1] {
+			if seg.span == run.span {
+				s.evictLocked(seg, "disk_slow")
+			}
+		}
+	}
+}
+
+func (s *spiller) needOrReserveLocked(span keys.Range, end, highTS uint64) need {
+	if s.isReservedLocked(span, highTS) {
+		return awaited
+	}
+	return s.needLocked(span, end)
+}
+
+// sliceRun is some of one slice's changes.
 type sliceRun struct {
 	span  keys.Range
 	bytes int64
 	need  need
 }
 
+// losesFirst puts the least needed first, and the largest among equals, so a few hot shards do not cost every slice its log.
+func losesFirst(a, b sliceRun) int {
+	return cmp.Or(cmp.Compare(a.need, b.need), cmp.Compare(b.bytes, a.bytes))
+}
+
 // skippedLocked returns the runs of b that a disk which is behind has no time for. They are as large a part of b as the log has used of
-// its memory for bursts. The least needed go first, and the largest among equals, so a few hot shards do not cost every slice its log.
+// its memory for bursts.
 func (s *spiller) skippedLocked(seq uint64, b *block) []sliceRun {
 	excess := s.mu.MemoryBytes - s.roomLocked(s.config.MemoryBytes)
 	if excess <= int64(b.size) || s.onlyOnDisk { // One large block is no sign of a slow disk.
@@ -183,12 +238,9 @@ func (s *spiller) skippedLocked(seq uint64, b *block) []sliceRun {
 	}
 	var runs []sliceRun
 	for span, run := range b.rows.bySlice(s.mu.sliceEnds) {
-		runs = append(runs, sliceRun{span, int64(b.rows.starts[run[1]] - b.rows.starts[run[0]]), s.needLocked(span, seq+1)})
-		if s.isReservedLocked(span, b.highTS) {
-			runs[len(runs)-1].need = awaited
-		}
+		runs = append(runs, sliceRun{span, int64(b.rows.starts[run[1]] - b.rows.starts[run[0]]), s.needOrReserveLocked(span, seq+1, b.highTS)})
 	}
-	slices.SortFunc(runs, func(a, b sliceRun) int { return cmp.Or(cmp.Compare(a.need, b.need), cmp.Compare(b.bytes, a.bytes)) })
+	slices.SortFunc(runs, losesFirst)
 	left := int64(float64(b.size) * float64(excess) / float64(s.config.MemoryBytes/burstParts))
 	n := 0
 	for ; n < len(runs)-1 && runs[n].bytes <= left; n++ {

@@ -46,7 +46,7 @@ const (
 )
 
 // pathFromStore is short somewhere beyond the puller's own link. machine stands for a shortage that shows only in late changes.
-const pathFromStore, machine capacity.Kind = "path from a storage node", "machine"
+const pathFromStore, disk, machine capacity.Kind = "path from a storage node", "disk's bandwidth", "machine"
 
 // Survey is what a puller could keep a second copy of. It never changes.
 type Survey struct {
@@ -64,6 +64,8 @@ type Reading struct {
 	// LiveShards counts those of the second copy.
 	LiveShards int
 	HeapFull   bool
+	// DiskSlow says that the log has lately lost changes, since its disk took too few.
+	DiskSlow bool
 	// Delay is how late it reads the store, and Slow says that other pullers are fresher. Cores is what it uses.
 	Delay time.Duration
 	Slow  bool
@@ -179,13 +181,15 @@ func (k *Keeper) Step(r Reading) {
 		k.giveUp(capacity.InboundLink, k.trimmed(room))
 	case pathFull:
 		k.giveUp(pathFromStore, nil)
+	case r.DiskSlow && !r.Recovering && !waking:
+		k.giveUp(disk, nil)
 	case behind:
 		k.giveUp(machine, nil)
 	case k.size.Shards > max(room.shards, 0)+k.MaxShards/10: // splits alone must not make it come and go
 		k.giveUp(capacity.Memory, k.trimmed(room))
 	case crowdsOutBulk:
 		k.shrink(k.perLook(r))
-	case r.Recovering || r.Queued || r.Owed || late:
+	case r.Recovering || r.Queued || r.Owed || r.DiskSlow || late:
 	case k.now >= max(k.restsUntil, k.nextLook) && (k.now-k.recoveredAt >= sampledAfter || k.isAmple(r)):
 		room.atOnce = k.perLook(r)
 		k.takeUp(room)

@@ -101,6 +101,7 @@ func TestItGivesWayAtOnceAndReturnsAfterARest(t *testing.T) {
 		capacity.InboundLink:  {func(r *Reading) { r.LinkFull, r.LinkCapacity = true, 1200 }, Tick},
 		capacity.OutboundLink: {func(r *Reading) { r.OutboundShare, r.ReadsBegan = 0.8, true }, time.Second / 2},
 		machine:               {func(r *Reading) { r.Delay, r.Slow, r.Recovering = time.Second, true, true }, behindPatience},
+		disk:                  {func(r *Reading) { r.DiskSlow = true }, Tick},
 		pathFromStore:         {func(r *Reading) { r.PathFull = true }, Tick},
 	} {
 		m := newModel(t, 1e6)
