@@ -116,7 +116,8 @@ func TestAReadOfTheSafepointWaitsOnlyAsLongAsAllItsCallersCan(t *testing.T) {
 		r := safepointReader{read: func() (uint64, error) { reads++; return 0, nil }}
 		<-r.join(0).done
 		for _, c := range []struct{ first, second, want time.Duration }{{time.Second, time.Hour, time.Second}, {time.Hour, time.Second, time.Second}, {time.Hour, 0, safepointSpacing}} {
-			began, before, first, second := time.Now(), reads, r.join(c.first), r.join(c.second)
+			began, before := time.Now(), reads
+			first, second := r.join(c.first), r.join(c.second)
 			<-first.done
 			<-second.done
 			if took := time.Since(began); took != c.want || reads != before+1 {

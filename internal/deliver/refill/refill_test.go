@@ -138,11 +138,17 @@ func order(start, end string, from uint64) Order {
 // check reads r, which must have every change up to the end of each period, and none beyond.
 func (f *fixture) check(r *Refill) error {
 	<-r.Ready()
+	owed := r.order.Ranges
+	if r.order.SomeKeys {
+		owed = r.Keys()
+	} else if !slices.Equal(owed, r.Keys()) {
+		f.t.Fatalf("it has only %v of %v", r.Keys(), owed)
+	}
 	got := make(map[string][]uint64)
 	for period := r.After(r.order.From); period != nil; period = r.After(period.End) {
 		err := r.Read(period, func(int) error { return nil }, func(changes []byte, _ float64, _ time.Duration) error {
 			for c := range change.All(changes) {
-				if r.Keys().Contains(string(c.Key)) {
+				if !r.order.SomeKeys || owed.Contains(string(c.Key)) {
 					got[string(c.Key)] = append(got[string(c.Key)], c.CommitTS)
 				}
 			}
@@ -152,7 +158,7 @@ func (f *fixture) check(r *Refill) error {
 			return err
 		}
 		for key, commits := range f.store.commits {
-			want := slices.DeleteFunc(slices.Clone(commits), func(ts uint64) bool { return ts <= r.order.From || ts > period.End || !r.Keys().Contains(key) })
+			want := slices.DeleteFunc(slices.Clone(commits), func(ts uint64) bool { return ts <= r.order.From || ts > period.End || !owed.Contains(key) })
 			if !slices.Equal(got[key], want) {
 				f.t.Fatalf("up to %d, %s has %d changes, want these %d in order", period.End, key, len(got[key]), len(want))
 			}

@@ -112,6 +112,8 @@ func (n *node) reportRetriesLocked() {
 	for ; len(r.opened) > 0 && r.opened[0].opened <= known; r.opened = r.opened[1:] {
 		if use := r.opened[0]; use.isFeed {
 			n.recorder.Events = append(n.recorder.Events, link.Event{Kind: link.FeedOpened, Puller: use.endpoint - 1, At: use.opened})
+		} else if use.last.region == 0 {
+			n.recorder.Events = append(n.recorder.Events, link.Event{Kind: link.ReadOpened, Puller: use.endpoint - 1, At: use.opened})
 		}
 	}
 	for ; len(r.reads) > 0 && r.reads[0].began <= known; r.reads = r.reads[1:] {

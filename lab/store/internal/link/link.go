@@ -160,7 +160,7 @@ const (
 	Rejected
 	// FeedOpened is the opening of a stream that went on to follow several shards.
 	FeedOpened
-	// ReadOpened is the start of a read of one shard's history, on any other stream.
+	// ReadOpened is the start of a read of one shard's history, on any other stream. One that registers none counts as a read of shard 0.
 	ReadOpened
 )
 
