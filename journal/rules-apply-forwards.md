@@ -71,7 +71,7 @@ The last release's own package made 3,114 lists of random histories, with 245,86
 
 `go test ./internal/tidb/view -run RandomHistories -timeout 0 -histories 1000000 -first-history 210000000` plays a million, best with `GOGC=800`. A history takes 13 to 17 ms of a core, so that is about nine minutes on 32 cores. **It has still not been run.** A failure comes with as few steps as will show it.
 
-Seeds from 200,000,000 have generated columns, a second condition, an `ALTER` that drops a column and adds another, and more lag. Each leaves out about half of the kinds of step. Lower seeds play what they did, and the oracle is stricter for all:
+Seeds from 200,000,000 have generated columns, a second condition, an `ALTER` that drops a column and adds another, and more lag. Each leaves out about half of the kinds of step. From 300,000,000, tools use all their names for a leftover, gh-ost keeps columns' ids, and an answer may exclude a table too. Lower seeds play what they did, and the oracle is stricter for all:
 
 - A new rule makes secret the past of whichever table and column now has its names, also through a tool's swap.
 - No answer counts from the stop for rows that came from a withheld table, and a seek over lost history makes nothing public but SQL's copies.

@@ -6,7 +6,7 @@
 
 **Cause.** A tool's name was listed only for one id, or for the same columns. And a leftover counted as not sent, although its rows had been.
 
-**Fix.** A listed name is listed, whatever it looks like, unless it is a tool's name for a table of which more is withheld. Where new tables are admitted, a leftover is allowed under its original's rules, as a shadow table is, though neither is sent. So it may take an admitted name, or its own back. One that a command finds, and that was not allowed until then, waits.
+**Fix.** A listed name is listed, whatever it looks like, unless it is a tool's name for a table of which more is withheld. Where new tables are admitted, a leftover is allowed under its original's rules, as a shadow table is, though neither is sent. So it may take an admitted name, or its own back. One that a command finds, and that was not allowed until then, waits. This [leaked, and has been narrowed](leftover-escapes-narrowing.md).
 
 **What still stops, since a stream cannot know.** A listed `_cards_new` gets another id while `cards` is withheld: that may be the tool's copy. Naming it with `--add-table` ends this. And a withheld table that takes a leftover's name now stops the stream then, and not at its next rename.
 

@@ -18,7 +18,7 @@ import (
 // Two reasons for which a table waits.
 const (
 	conditionMoved = "another column now has a name that --where tests"
-	oldLeftover    = "it is left over from when less was sent"
+	oldLeftover    = "it is left over from before the rules changed"
 )
 
 // move is what a commit does to a table that it leaves in the store.

@@ -56,6 +56,9 @@ type modelValue struct {
 	isDeleted bool
 	// lentTS is when an exchange or a swap last took it from a table that withheld it. No answer to that stop counts for it.
 	lentTS uint64
+	// lender is where it stood until an exchange or a swap last moved it, at leftTS.
+	lender place
+	leftTS uint64
 	// original is the value of which SQL has made it a copy, if any.
 	original *modelValue
 }
@@ -156,7 +159,11 @@ func (m *model) markAfter(former modelRules) {
 			}
 			if what := m.states[m.now()].what; (what == "exchange" || what == "swap") && m.findLife(m.now()-1, v.life) != nil {
 				lender := m.findLife(m.now()-1, v.life)
-				kinds := m.spec.withholds(place{table: lender.fullName(), column: column, tenant: tenant})
+				at := place{table: lender.fullName(), column: column, tenant: tenant}
+				if at.table != t.fullName() && !m.grantedLives[lender.life] && !isModelTools(at.table) {
+					v.lender, v.leftTS = at, m.now()
+				}
+				kinds := m.spec.withholds(at)
 				if v.life != t.life && len(kinds) > 0 || lender.fullName() != t.fullName() && slices.Contains(kinds, "table") && !m.grantedLives[t.life] {
 					v.lentTS = m.now()
 				}
@@ -301,7 +308,10 @@ func (m *model) publishSinceStop(now *modelTable, from uint64) {
 			if lives[t.life] || names[t.fullName()] {
 				lives[t.life], names[t.fullName()] = true, !isModelTools(t.fullName())
 				t.cells(func(_ string, _, value int64) {
-					if lentTS := m.values[value].lentTS; lentTS <= from || lentTS > ts {
+					v := m.values[value]
+					if v.leftTS > from && v.leftTS <= ts && ts < m.now() && slices.Contains(m.spec.withholds(v.lender), "table") { // This very command may say so.
+						v.places = append(v.places, place{table: v.lender.table, since: ts, until: ts + 1})
+					} else if v.lentTS <= from || v.lentTS > ts {
 						m.answered[[2]uint64{ts, uint64(value)}] = t.fullName()
 					}
 				})

@@ -33,9 +33,11 @@ const (
 	// From firstRichSeed on, there are generated columns, a second condition and ALTERs of several columns.
 	// Each history leaves out about half of the kinds of step, so that the others meet more often.
 	firstRichSeed = 200_000_000
+	// From firstToolsSeed on, tools use all their names for a leftover, gh-ost keeps columns' ids, and an answer may withhold a table too.
+	firstToolsSeed = 300_000_000
 )
 
-const stepsPerHistory = 40
+const stepsPerHistory, modelTimestamp = 40, "_20270110200000"
 
 // script has the generator's state at each step of a history, so that some can be left out and the others stay as they were.
 type script struct {
@@ -155,6 +157,9 @@ func (m *model) create(like *modelTable, name string) *modelTable {
 	for i := 0; like != nil && i < len(like.ownColumns()); i++ {
 		t.ownColumns()[i].Comment = like.ownColumns()[i].Comment
 	}
+	if m.seed >= firstToolsSeed && like != nil && strings.HasSuffix(name, "_gho") {
+		t.Columns, t.lastColumn = like.clone().Columns, like.lastColumn
+	}
 	if m.drawName(t); name != "" {
 		t.Database, t.Name, _ = strings.Cut(name, ".")
 	}
@@ -169,6 +174,9 @@ func (m *model) create(like *modelTable, name string) *modelTable {
 func (m *model) onlineAlter() {
 	t, suffixes := pick(&m.modelStore, m.tables()), pick(&m.modelStore, [][2]string{{"_new", "_old"}, {"_gho", "_del"}})
 	shadowName, oldName := t.Database+"._"+t.Name+suffixes[0], "_"+t.Name+suffixes[1]
+	if m.seed >= firstToolsSeed && m.IntN(2) == 0 {
+		oldName = map[string]string{"_old": "_" + oldName, "_del": "_" + t.Name + modelTimestamp + "_del"}[suffixes[1]]
+	}
 	if t.Name[0] == '_' || m.find(shadowName) != nil || m.find(t.Database+"."+oldName) != nil {
 		return
 	}
@@ -401,8 +409,9 @@ func (m *model) checkDrop(step Step, dropped *fairfeedv1.Table) {
 	replaces := func(c *fairfeedv1.TableChange) bool {
 		return c.After != nil && c.Before.GetId() != dropped.Id && nameOf(c.After) == nameOf(dropped)
 	}
+	original := strings.TrimSuffix(strings.TrimLeft(dropped.Name[:max(len(dropped.Name)-4, 0)], "_"), modelTimestamp)
 	isToolsSwap := slices.ContainsFunc(step.Changes, func(c *fairfeedv1.TableChange) bool {
-		return stays(c) && c.After.Database == dropped.Database && isModelTools("."+dropped.Name) && dropped.Name[1:len(dropped.Name)-4] == c.After.Name
+		return stays(c) && c.After.Database == dropped.Database && isModelTools("."+dropped.Name) && slices.Contains([]string{original, "_" + original}, c.After.Name)
 	})
 	if !m.spec.DropsRenamed && !isToolsSwap && slices.ContainsFunc(step.Changes, stays) && !slices.ContainsFunc(step.Changes, replaces) {
 		m.failf("at %d, the copy loses %s", step.TS, dropped.Name)
@@ -584,6 +593,9 @@ const noColumns = "--columns leaves it none"
 func (m *model) mend(problem error) {
 	var given Spec
 	var answers []string // Each such error must name all the tables that have left.
+	if m.seed >= firstToolsSeed && m.IntN(2) == 0 {
+		given.Tables = []string{"!" + pick(&m.modelStore, m.tables()).fullName()}
+	}
 	for range 12 {
 		if advice := advisedTable.FindAllStringSubmatch(problem.Error(), -1); advice != nil && strings.Contains(problem.Error(), "dropped from") {
 			answers = nil
@@ -774,6 +786,7 @@ func TestRichHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(1000) {
 		playHistory(t, firstRichSeed+seed, make(map[string]int))
+		playHistory(t, firstToolsSeed+seed, make(map[string]int))
 	}
 }
 

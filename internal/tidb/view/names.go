@@ -36,6 +36,7 @@ var (
 	toolsTable = regexp.MustCompile(`\x00_(?s:.*_(new|old|gho|ghc|ghk|del)|.{63})$`)
 	shadow     = regexp.MustCompile(`_(new|gho)$`)
 	leftover   = regexp.MustCompile(`\x00_(?s:.+)_(old|del)$`)
+	timestamp  = regexp.MustCompile(`_\d{14}(_del)$`) // gh-ost --timestamp-old-table
 )
 
 func isToolsTable(name tableName) bool {
@@ -67,5 +68,13 @@ func findOriginal(name tableName, fits func(tableName) bool) tableName {
 			return original
 		}
 	}
+	if plain := timestamp.ReplaceAllString(name, "$1"); plain != name {
+		return findOriginal(plain, fits)
+	}
 	return ""
+}
+
+// isSoleOriginal reports whether the name of a tool's table can stand for no other.
+func isSoleOriginal(original, name tableName) bool {
+	return findOriginal(name, func(other tableName) bool { return other != original }) == ""
 }

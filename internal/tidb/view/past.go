@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -176,10 +177,10 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 	} else if next != nil {
 		narrow(next, asAltered)
 	} else if v.namesake != nil { // Statuses name what a replay lacks, and so cannot tell the two apart.
-		theirs, columns := s.fateOf(v.namesake), columnNames(v.table)
+		theirs, columns, own := s.fateOf(v.namesake), columnNames(v.table), s.rules.byName(v.table)
 		f.isExcluded = theirs.isExcluded
 		for _, name := range columns {
-			f.hidden[name] = theirs.hidden[name]
+			f.hidden[name] = theirs.hidden[name] && (!own.lists(name) || own.checkKey(map[string]string{name: name}) == nil)
 		}
 		for _, test := range theirs.tests {
 			if tested := (view{table: v.namesake.table, rules: []*rule{test}}).tested(); within(columnNames(&fairfeedv1.Table{Columns: tested}), columns) {
@@ -192,28 +193,39 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 		hide(v.replacement, asCopied)
 		first := v.shadowBefore()
 		if follow(cmp.Or(first, v.replacement), asCopied); first != nil && first.since == s.start {
-			for _, column := range first.table.Columns {
-				for _, name := range formerNames(column, v.table) {
-					f.hidden[name] = f.hidden[name] || s.fateOf(first).hidden[strings.ToLower(column.Name)]
-				}
+			for origin, column := range renamedByTool(v.table, first.table) {
+				name := strings.ToLower(origin.Name)
+				f.hidden[name] = f.hidden[name] || s.fateOf(first).hidden[strings.ToLower(column.Name)]
 			}
 		}
 	}
 }
 
-// formerNames returns those that a shadow table's column may have had before the trail, if a tool has renamed it.
+// renamedByTool yields the columns of an original, each with one of its shadow table that it may have become before the trail.
 // gh-ost keeps the ids of the original's columns, and pt-online-schema-change numbers them anew.
-func formerNames(column *fairfeedv1.Column, original *fairfeedv1.Table) (names []string) {
-	for _, origin := range original.Columns {
-		if origin.Id != column.Id && int64(origin.Position)+1 != column.Id {
-			continue
+func renamedByTool(original, copied *fairfeedv1.Table) iter.Seq2[*fairfeedv1.Column, *fairfeedv1.Column] {
+	had := view{table: original}.allColumns()
+	// A table that has kept the ids has none that the original has given up.
+	mayKeepIDs := !slices.ContainsFunc(copied.Columns, func(column *fairfeedv1.Column) bool {
+		return !slices.ContainsFunc(had, func(c *fairfeedv1.Column) bool { return c.Id == column.Id }) &&
+			slices.ContainsFunc(had, func(c *fairfeedv1.Column) bool { return c.Id > column.Id })
+	})
+	mayRenumber := !mayKeepIDs || !strings.HasSuffix(nameOf(copied), "_gho")
+	return func(yield func(origin, column *fairfeedv1.Column) bool) {
+		for _, column := range copied.Columns {
+			sources := slices.DeleteFunc(slices.Clone(original.Columns), func(origin *fairfeedv1.Column) bool {
+				return (!mayKeepIDs || origin.Id != column.Id) && (!mayRenumber || int64(origin.Position)+1 != column.Id)
+			})
+			if hasColumn(&fairfeedv1.Table{Columns: sources}, column, asCopied) {
+				continue
+			}
+			for _, origin := range sources {
+				if !yield(origin, column) {
+					return
+				}
+			}
 		}
-		if sameName(origin, column) {
-			return nil
-		}
-		names = append(names, strings.ToLower(origin.Name))
 	}
-	return names
 }
 
 // isMereLeftover reports whether a table only ever has the name of a tool's leftover. A pattern that excludes that says nothing of its original.

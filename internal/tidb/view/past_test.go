@@ -206,16 +206,19 @@ func TestOrdinaryDDLOfATableWithAToolsNameStopsNoStream(t *testing.T) {
 	)
 	// The first rules have sent all the tables, so the command lists them.
 	for name, c := range map[string]struct{ first, tables, rules, later, want string }{
-		"truncated":                  {"", tables, "||!shop.tmp*", "2 _t_new y > 4 _t_new y", "_load_new(z) _t_new(y) t(a b)"},
-		"altered and truncated":      {"", tables, "||!shop.tmp*", "3 _load_new z > 3 _load_new z x; 3 _load_new z x > 4 _load_new z x", "_load_new(z x) _t_new(y) t(a b)"},
-		"made anew":                  {"", tables, "||!shop.tmp*", "3 _load_new z >; > 4 _load_new x", "_load_new(x) _t_new(y) t(a b)"},
-		"used for an excluded table": {"", tables, "||!shop.l*", "3 _load_new z >; > 4 load x; > 5 _load_new x", "_t_new(y) t(a b)"},
-		"a leftover is kept":         {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a; 1 _t_del a > 1 kept a", "kept(a) t(a)"},
-		"with its secret":            {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 kept a b", "stop"},
-		"a swap is undone":           {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
-		"disguised as a leftover":    {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "2 cards c > 2 _t_del c", "stop"},
-		"an unseen leftover":         {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
-		"that one, truncated":        {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
+		"truncated":                   {"", tables, "||!shop.tmp*", "2 _t_new y > 4 _t_new y", "_load_new(z) _t_new(y) t(a b)"},
+		"altered and truncated":       {"", tables, "||!shop.tmp*", "3 _load_new z > 3 _load_new z x; 3 _load_new z x > 4 _load_new z x", "_load_new(z x) _t_new(y) t(a b)"},
+		"made anew":                   {"", tables, "||!shop.tmp*", "3 _load_new z >; > 4 _load_new x", "_load_new(x) _t_new(y) t(a b)"},
+		"used for an excluded table":  {"", tables, "||!shop.l*", "3 _load_new z >; > 4 load x; > 5 _load_new x", "_t_new(y) t(a b)"},
+		"a leftover is kept":          {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a; 1 _t_del a > 1 kept a", "kept(a) t(a)"},
+		"with its secret":             {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 kept a b", "stop"},
+		"a swap is undone":            {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
+		"disguised as a leftover":     {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "2 cards c > 2 _t_del c", "stop"},
+		"an unseen leftover":          {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
+		"a leftover with a timestamp": {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "_t_20270110200000_del") + "> 5 yard.w a", "t(a)"},
+		"a second leftover":           {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 yard.w a", "t(a)"},
+		"that of an excluded table":   {"", "> 1 t a b", "||!shop.t|*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 u c", "u(c)"},
+		"that one, truncated":         {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
 	} {
 		steps := stepsOf(c.tables + "; > 9 yard.v a; " + c.later) // The command comes at the second.
 		if got := copyAfter(must(played(c.first, steps[:1], "1 "+c.rules)), steps); got != c.want {
@@ -311,5 +314,68 @@ func TestATableThatComesBackToTheListWaitsThroughASeek(t *testing.T) {
 	tables := []*fairfeedv1.Table{steps[2].Changes[0].After}
 	if status := must(Parse(spec)).Status(tables, among(tables)); len(status.Waiting) != 1 {
 		t.Errorf("after the seek its status is %+v", status)
+	}
+}
+
+func TestALeftoverDoesNotEscapeANarrowing(t *testing.T) {
+	for _, name := range []string{"_t_del", "_t_20270110200000_del", "__t_old", "_other_old"} {
+		for _, rules := range []string{"shop.t: !b||!shop.x*|*.*", "||!shop.x*;!shop.t|*.*"} {
+			steps := stepsOf(fmt.Sprintf("> 1 t a b; > 2 _t_gho a b; 1 t a b > 1 %[1]s a b, 2 _t_gho a b > 2 t a b; > 3 yard.v a; 1 %[1]s a b > 1 kept a b", name))
+			if must(played("||!shop.x*|*.*", steps[:3], "3 "+rules)).Check(steps[4]) == nil {
+				t.Errorf("after %q, %s is sent under another name", rules, name)
+			}
+		}
+	}
+}
+
+func TestAnAnswerSendsNoEarlierRowsOfATableThatItWithholds(t *testing.T) {
+	exchanged := stepsOf("> 1 t a b; > 2 u a b; 1 t a b > 1 t a b, 2 u a b > 4 u a b c")
+	for id, versions := range map[int64][]*fairfeedv1.Table{4: {exchanged[0].Changes[0].After, exchanged[2].Changes[0].Before}, 2: {exchanged[2].Changes[0].After}} {
+		for _, version := range versions {
+			version.Partitioning = &fairfeedv1.Partitioning{Partitions: []*fairfeedv1.Partitioning_Partition{{Id: 3}, {Id: id}}}
+		}
+	}
+	swapped := stepsOf("> 1 t a b; > 2 u a b; 1 t a b > 1 yard.t a b, 2 u a b > 2 t a b")
+	for name, c := range map[string]struct {
+		steps []Step
+		table *fairfeedv1.Table
+	}{"exchanged": {exchanged, exchanged[2].Changes[0].After}, "swapped": {swapped, swapped[2].Changes[1].After}} {
+		for rules, want := range map[string]bool{"||!shop.x*;shop.t": true, "||!shop.x*;shop.t;!shop.u": false, "shop.u: !b||!shop.x*;shop.t": false} {
+			v := must(played("||!shop.x*", c.steps, "2 "+rules)).At(3).of(c.table)
+			if isSent := v.sent && !slices.Contains(v.hiddenIDs(), 2); isSent != want {
+				t.Errorf("%s, with %q: sent is %v", name, rules, isSent)
+			}
+		}
+	}
+}
+
+func TestANarrowingThatWouldStopAtADroppedNamesakeIsRefused(t *testing.T) {
+	steps := stepsOf("> 1 t uid b; 1 t uid b >; > 2 t id uid b; 2 t id uid b > 2 t id legacy b")
+	for _, keyed := range []*fairfeedv1.Table{steps[0].Changes[0].After, steps[1].Changes[0].Before} {
+		keyed.Handle, keyed.Indexes = fairfeedv1.Table_INTEGER, []*fairfeedv1.Index{{Primary: true, Parts: []*fairfeedv1.Index_Part{{Column: "uid"}}}}
+		keyed.Columns[0].Type = fairfeedv1.Column_JSON
+	}
+	for _, rules := range []string{"shop.t: !legacy", "|shop.t: legacy = 1"} {
+		if _, err := played("", steps, "1 "+rules); err == nil || !strings.Contains(err.Error(), "as it was at the position") {
+			t.Errorf("%q gives %v", rules, err)
+		}
+		must(played("", steps, "2 "+rules))
+	}
+	if sent, _ := sentAt(must(played("", steps, "1 shop.t: *, uid, !legacy")), steps, 1); sent != "t(uid b)" {
+		t.Errorf("with the key listed, it sends %q", sent)
+	}
+}
+
+func TestANarrowingFindsTheColumnThatAToolHasRenamedAndNoOther(t *testing.T) {
+	for name, c := range map[string]struct{ shadow, columns, want string }{
+		"added, with new ids":   {"_t_new", "id name email ssn", "t(id name email)"},
+		"renamed, with new ids": {"_t_new", "id name ssn", "t(id name)"},
+		"added, with old ids":   {"_t_gho", "id name=3 email=4 ssn=5", "t(id name email)"},
+		"renamed, with old ids": {"_t_gho", "id ssn=3 email=4", "t(id email)"},
+	} {
+		steps := stepsOf(fmt.Sprintf("> 1 t %[1]s; > 2 %[2]s %[3]s; 1 t %[1]s > 1 _t_old %[1]s, 2 %[2]s %[3]s > 2 t %[3]s; 1 _t_old %[1]s >", "id name=3 email=4", c.shadow, c.columns))
+		if sent, _ := sentAt(must(played("||!shop._*", steps, "2 shop.t: !ssn||!shop._*")), steps, 2); sent != c.want {
+			t.Errorf("%s: it sends %q, want %q", name, sent, c.want)
+		}
 	}
 }

@@ -314,11 +314,12 @@ func (s *resolver) recall(v *version) {
 // admit applies the command to the present tables.
 func (s *resolver) admit() error {
 	var questions []error
+	narrows := !s.isSeek && s.narrows()
 	for _, v := range s.last {
 		was := s.Former.under(v.table, v.entry)
 		v.entry = s.release(was)
 		is := s.rules.under(v.table, v.entry)
-		if is.leftoverOf != "" && is.reveals(was) != "" {
+		if is.leftoverOf != "" && (narrows || is.reveals(was) != "") { // Its name may not say whose rows it has.
 			v.entry.Waits = oldLeftover
 			is = s.rules.under(v.table, v.entry)
 		}
@@ -335,7 +336,7 @@ func (s *resolver) admit() error {
 		}
 		s.copies.add(s.rules, was, is, s.Former.bars(is.name), false)
 	}
-	for i, narrows := 0, !s.isSeek && s.narrows(); narrows && i < len(s.ended); i++ { // A copy may have an earlier shape of its original.
+	for i := 0; narrows && i < len(s.ended); i++ { // A copy may have an earlier shape of its original.
 		was, is := s.Former.byName(s.ended[i].table), s.rules.byName(s.ended[i].table)
 		was.sent, is.sent = true, s.rules.tables().Matches(splitName(is.name)) && !isToolsTable(is.name)
 		s.copies.add(s.rules, was, is, s.Former.bars(is.name), true)

@@ -60,6 +60,7 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	}
 	// A table that is known to have been withheld counts from the command, wherever it has come.
 	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
+	replaces = replaces && (m.before.allowed || !s.withholdsAnew(v.previous, m.byName.name))
 	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
 	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed
 	isCopied := m.before.sent || m.before.allowed && v.previous != nil && v.previous.lost != ""
@@ -78,11 +79,23 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	}
 }
 
+// withholdsAnew reports whether the command withholds, by a name that v has had, what it does not by another name.
+func (s *resolver) withholdsAnew(v *version, other tableName) bool {
+	for narrows := s.narrows(); narrows && v != nil; v = v.previous {
+		name := nameOf(v.table)
+		if s.rules.excludes(name) && !s.Former.bars(name) || !within(only(s.rules.named(name), (*rule).narrows), s.rules.named(other)) {
+			return true
+		}
+	}
+	return false
+}
+
 // lentTo returns stop.lent for the table that a move makes. That goes on with the rows of from, which may be nil.
 func (s *resolver) lentTo(m move, from *version) (lent []int64) {
 	ids := schema.PhysicalIDs(m.byName.table)
 	for _, lender := range m.lenders {
-		if s.Former.excludes(lender.name) || lender.entry.Waits != "" || !within(lender.rules, m.byName.rules) {
+		mayBeMeant := lender.verdict().table != tableAllowed && s.narrows() // A new rule may have any name of the lender's, earlier or later.
+		if mayBeMeant || s.Former.excludes(lender.name) || lender.entry.Waits != "" || !within(lender.rules, m.byName.rules) {
 			lent = append(lent, schema.PhysicalIDs(lender.table)...)
 		}
 	}
@@ -152,19 +165,27 @@ func (s *resolver) checkRenamed() error {
 	return nil
 }
 
-// checkPast refuses new rules for columns that would stop a stream at an earlier form of a table.
+// checkPast refuses new rules that would stop a stream at an earlier form of a table.
 func (s *resolver) checkPast() error {
 	for i, narrows := 0, !s.isSeek && s.narrows(); narrows && i < len(s.ended); i++ {
 		v := s.ended[i]
 		if is := s.rules.At(v.until - 1).of(v.table); is.sent {
-			_, had := s.Former.At(v.until - 1).of(v.table).narrowed()
-			_, stop := is.narrowed()
-			if _, err := s.rules.byName(v.table).narrowed(); err != nil && stop != nil && had == nil {
-				return fmt.Errorf("as it was at the position or since, %w; or first seek to now with a snapshot", err)
+			if err := s.stopAt(is); err != nil && s.stopAt(s.Former.At(v.until-1).of(v.table)) == nil {
+				return fmt.Errorf("as it was at the position or since, %w; or first let its consumers catch up, or seek to now with a snapshot", err)
 			}
 		}
 	}
 	return nil
+}
+
+// stopAt says why a stream cannot pass an earlier form of a table. If only later names leave that no column, the stop has the remedy.
+func (s *resolver) stopAt(v view) error {
+	if _, err := v.narrowed(); err != nil {
+		_, byName := s.rules.byName(v.table).narrowed()
+		return cmp.Or(v.checkKey(v.leftOut()), byName)
+	}
+	v.rules = only(v.rules, func(r *rule) bool { return len(r.columns) > 0 }) // The others stop a stream only where their own names do.
+	return s.rules.suits(v)
 }
 
 // answered returns a version behind a stop under its own former terms, and the present rules of the lenders that its heir keeps.

@@ -58,8 +58,8 @@ func (r *Rules) under(table *fairfeedv1.Table, entry *catalogv1.ListedTable) vie
 	case original == "" || entry.Waits != "":
 	case shadow.MatchString(v.name):
 		v.allowed, v.shadowOf = true, original
-	case leftover.MatchString(v.name) && r.withholds && r.admits(original): // Any new table might have its rows too.
-		v.allowed, v.leftoverOf = true, original
+	case leftover.MatchString(v.name) && r.withholds && r.admits(original) && isSoleOriginal(original, v.name):
+		v.allowed, v.leftoverOf = true, original // Any new table might have its rows too.
 	}
 	return r.narrow(v, r.named(v.ruledAs()))
 }
@@ -225,6 +225,19 @@ func mentions(expression string, names map[string]string) bool {
 	return mentioned(expression, names) != ""
 }
 
+// checkKey fails if the key of each row has one of some columns.
+func (v view) checkKey(leftOut map[string]string) error {
+	if v.table.Handle == fairfeedv1.Table_ROW_ID || len(v.table.Indexes) == 0 {
+		return nil
+	}
+	for _, part := range v.table.Indexes[0].Parts {
+		if leftOut[strings.ToLower(part.Column)] != "" || mentions(part.Expression, leftOut) {
+			return v.errorf("--columns cannot leave out %q, which is in its clustered primary key and so in every row's key; list it by name", part.Column)
+		}
+	}
+	return nil
+}
+
 // narrowed returns the definition without the columns that are left out, and without all that refers to them.
 func (v view) narrowed() (*fairfeedv1.Table, error) {
 	leftOut := v.leftOut()
@@ -235,12 +248,10 @@ func (v view) narrowed() (*fairfeedv1.Table, error) {
 	partGone := func(part *fairfeedv1.Index_Part) bool { return gone(part.Column) || mentions(part.Expression, leftOut) }
 	columnGone := func(column *fairfeedv1.Column) bool { return gone(column.Name) }
 
-	table := proto.CloneOf(v.table)
-	if table.Handle != fairfeedv1.Table_ROW_ID && len(table.Indexes) > 0 {
-		if i := slices.IndexFunc(table.Indexes[0].Parts, partGone); i >= 0 {
-			return nil, v.errorf("--columns cannot leave out %q, which is in its clustered primary key and so in every row's key; list it by name", table.Indexes[0].Parts[i].Column)
-		}
+	if err := v.checkKey(leftOut); err != nil {
+		return nil, err
 	}
+	table := proto.CloneOf(v.table)
 	table.Columns, table.VirtualColumns = slices.DeleteFunc(table.Columns, columnGone), slices.DeleteFunc(table.VirtualColumns, columnGone)
 	if len(table.Columns) == 0 && !v.keysOnly { // With no primary key, a row still has its key in the store.
 		return nil, v.errorf("--columns leaves it none, since each column is left out or may have the values of one that is; "+
