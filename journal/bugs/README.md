@@ -45,6 +45,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [A subscription can start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md) (partly fixed)
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 
 ### Consumers, takeovers and gateways
@@ -78,7 +79,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
-- [A subscription could start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md)
+- [An upgrade took a shard that was never split for a loss](upgrade-invents-a-loss.md)
 - [A full file system lost changes, and gave rows that were never committed](full-disk-loses-changes.md)
 - [A stale page from a new leader could miss a commit](stale-page-from-a-leader-misses-commits.md)
 - [A shard that was lost before its split was recorded went unnoticed](shard-lost-before-it-is-recorded.md)
@@ -900,6 +901,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [A leftover table with a timestamp escaped a narrowing, and stopped a stream at its swap](leftover-escapes-narrowing.md)
+- [An answer sent the deleted rows of a table that the same command withheld](answer-sends-table-it-withholds.md)
+- [A narrowing was accepted, and then stopped the stream at a dropped table of the same name](narrowing-stops-at-dropped-namesake.md)
+- [Withholding a column that a tool had added took another from earlier changes](tool-added-column-hides-another.md)
 - [Stricter checks of the model showed two leaks and three silent changes](model-finds-five-more.md)
 - [A narrowing missed a dropped table of the same name, and a column that a flashback brought back](narrowing-misses-a-dropped-namesake.md)
 - [The answer to a stop at an exchange sent the rows of a withheld table](answer-sends-exchanged-rows.md)

@@ -56,50 +56,29 @@ func (c *Catalog) shareLoss(ctx context.Context, shardID uint64, record *catalog
 	return err
 }
 
-// shareOldLosses records those that release 5f0f7990 has judged, and has kept no record of. Each has left a shard at version 1,
-// among the keys of a subscription that it failed. That one is still failed, or has been sought or deleted since.
+// shareOldLosses records those that release 5f0f7990 has judged, and has kept no record of.
+// Each has left a shard at version 1, among the keys of a subscription that it failed.
 func (c *Catalog) shareOldLosses(ctx context.Context) error {
-	var suspects []loss
-	suspect := func(set keys.Set, byTS uint64) {
-		for _, span := range set {
-			suspects = append(suspects, loss{span, byTS})
-		}
-	}
+	var failed []keys.Range
 	for _, sub := range c.All() {
 		if sub.Lost {
-			suspect(sub.KeysAtStake(), math.MaxUint64)
-		} else if sub.Head.LastShardId == 0 && sub.Head.Generation > 1 {
-			suspect(sub.KeysAtStake(), sub.StartTS)
+			failed = append(failed, sub.KeysAtStake()...)
 		}
 	}
-	if _, err := backend.ReadAll(ctx, c.etcd.Get, backend.TombstoneKey(""), func(kv *mvccpb.KeyValue) error {
-		sub := c.Cached(strings.TrimPrefix(string(kv.Key), backend.TombstoneKey("")))
-		if deleted := new(catalogv1.Tombstone); proto.Unmarshal(kv.Value, deleted) == nil && (sub == nil || sub.ID != deleted.Id) {
-			suspect(keys.SetFromProto(deleted.Delivered), math.MaxUint64)
-		}
+	if len(failed) == 0 {
 		return nil
-	}); err != nil || len(suspects) == 0 {
-		return err
 	}
 	now, err := c.Now(ctx)
 	if err != nil {
 		return err
 	}
-	rebuilt, err := c.config.Shards.Rebuilt(ctx, keys.NewSet(convert.Each(suspects, func(l loss) keys.Range { return l.keys })...), 0)
+	rebuilt, err := c.config.Shards.Rebuilt(ctx, keys.NewSet(failed...), 0)
 	if err != nil {
 		return err
 	}
-	for _, lost := range keys.NewSet(slices.Collect(maps.Values(rebuilt))...) {
-		record := &catalogv1.Loss{Keys: keys.Set{lost}.Proto()[0]}
-		for _, l := range suspects {
-			if !l.keys.Intersect(lost).Empty() {
-				record.NoticedTs = max(record.NoticedTs, min(l.noticedTS, now))
-			}
-		}
-		if lost != keys.Everything { // A store's first shard has version 1 too.
-			if err := c.shareLoss(ctx, 0, record); err != nil {
-				return err
-			}
+	for _, lost := range keys.NewSet(slices.Collect(maps.Values(rebuilt))...).Proto() {
+		if err := c.shareLoss(ctx, 0, &catalogv1.Loss{Keys: lost, NoticedTs: now}); err != nil {
+			return err
 		}
 	}
 	return nil
