@@ -27,7 +27,7 @@ A list never changes partitions, since the rows that a reader has need not fit. 
 | Option | Result |
 |---|---|
 | Know a seek by its generation | An import keeps that, and a successor begins at 1 again. So the sink goes by the list's timestamp: a restart repeats at most the very next DDL |
-| Undo the DDLs by `ALTER` | The reader's rows are of later. They need not fit the earlier table, nor one on the way, such as a unique key that was added and dropped. Only an archive does so, since its rows cannot come again |
+| Undo the DDLs by `ALTER` | The reader's rows are of later. They need not fit the earlier table, nor one on the way, such as a unique key that was added and dropped. Only an archive does so, since its rows cannot come again, and it [keeps the later types](bugs/seek-back-narrows-archived-column.md) |
 | Drop the table, create it and send its rows | Chosen |
 | A generation in every message's key | A DDL that is repeated across the upgrade would run twice. So keys change only once the stream has gone back |
 

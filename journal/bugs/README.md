@@ -551,6 +551,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Tables of events stayed empty as copies](events-become-unfilled-copies.md)
 - [A topic of events that was hashed in two ways went on to serve copies](events-hashed-two-ways.md)
 - [A new route had no DDL message](new-route-has-no-ddl.md)
+- [A seek back narrowed an archive's column at readers of DDL messages](seek-back-narrows-archived-column.md)
 - [An archive's DDL messages failed in MySQL](archive-ddl-fails-in-mysql.md)
 - [A DDL message had a TIMESTAMP's default in UTC](ddl-default-ignores-time-zone.md)
 - [A truncated partition had no message](truncated-partition-has-no-ddl.md)

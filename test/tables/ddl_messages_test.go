@@ -225,6 +225,24 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 			t.Errorf("the reader has %s", got)
 		}
 	})
+	play("rewound_types", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete")
+		r.run("SET sql_mode = 'STRICT_ALL_TABLES'")
+		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY, a SMALLINT NOT NULL); INSERT t VALUES (1, 10), (2, 20); DELETE FROM t WHERE id = 1;
+			CREATE TABLE u LIKE t; INSERT u VALUES (7, 70); DELETE FROM u`)
+		before := r.source.landed()
+		r.source.run(`ALTER TABLE t MODIFY a INT NOT NULL; ALTER TABLE t MODIFY a BIGINT; INSERT t VALUES (3, 50000000000), (4, NULL);
+			ALTER TABLE u CHANGE a b VARCHAR(9); INSERT u VALUES (8, 'text')`)
+		r.follow(k)
+		k.expect(t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d", name, before))
+		r.source.run("INSERT t VALUES (5, 60000000000)")
+		r.follow(k)
+		aside := r.query("SHOW TABLES LIKE '%kept%'")[0][0]
+		got := fmt.Sprint(r.query("SELECT id, IFNULL(a, 0) FROM t"), r.query("SELECT * FROM u"), r.query("SELECT * FROM "+aside))
+		if got != "[[1 10] [2 20] [3 50000000000] [4 0] [5 60000000000]] [[8 text]] [[7 70] [8 text]]" {
+			t.Errorf("the reader has %s", got)
+		}
+	})
 	play("archive", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "", "--skip delete,truncate,drop")
 		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY LIST (id) (PARTITION p VALUES IN (1), PARTITION q VALUES IN (2)); INSERT t VALUES (1);

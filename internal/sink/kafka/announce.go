@@ -28,6 +28,8 @@ type told struct {
 	TS    uint64 `json:"ts,string"`
 	// AlteredTS is that of the last schema change which readers have had of it, or 0.
 	AlteredTS uint64 `json:"altered_ts,omitempty,string"`
+	// WidestTS is, for an archive, where the stream was when readers got its columns' types, if it has gone back since.
+	WidestTS uint64 `json:"widest_ts,omitempty,string"`
 	// Ahead says that the stream has since gone back to before TS. Round counts the times that it had gone back.
 	Ahead bool `json:"ahead,omitempty"`
 	Round int  `json:"round,omitempty"`
@@ -170,7 +172,9 @@ func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
 		name := names[table.Id]
 		switch t, before := w.register.spreads[name].Told, w.toldBefore(name, w.tables.TS+1); {
 		case remade[table.Id]:
-			if changes = append(changes, &fairfeedv1.TableChange{After: table}); before != nil {
+			if changes = append(changes, &fairfeedv1.TableChange{After: table}); before != nil && w.part.Skips.Any() {
+				changes = append(changes, w.setAside(before, w.notice.Epoch))
+			} else if before != nil {
 				changes = append(changes, &fairfeedv1.TableChange{Before: before})
 			}
 		case t == nil || t.Table == nil && t.isBefore(w.tables.TS+1):
@@ -209,9 +213,10 @@ func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, ofList bool) e
 	if ofList { // A schema change, or a list of another epoch, may have had the same timestamp.
 		first = int(w.notice.Epoch)
 	}
-	local := make([]*fairfeedv1.TableChange, len(changes))
+	changes, local := slices.Clone(changes), make([]*fairfeedv1.TableChange, len(changes))
 	for i, c := range changes {
-		local[i] = proto.CloneOf(c)
+		changes[i] = w.keepingWidest(c, ofList)
+		local[i] = proto.CloneOf(changes[i])
 		encoding.LocalizeDefaults(w.protocol, local[i].Before)
 		encoding.LocalizeDefaults(w.protocol, local[i].After)
 	}
@@ -219,7 +224,7 @@ func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, ofList bool) e
 		return err
 	}
 	tell := func(c *fairfeedv1.TableChange) *told {
-		t := &told{TS: w.tables.TS, AlteredTS: w.tables.TS, Round: w.round}
+		t := &told{TS: w.tables.TS, AlteredTS: w.tables.TS, WidestTS: w.widestTS(c.Before), Round: w.round}
 		if former := w.register.spreads[nameOf(c.Before)].Told; ofList {
 			t.AlteredTS = min(cmp.Or(former, new(told)).AlteredTS, t.TS)
 		}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
@@ -11,7 +13,8 @@ import (
 
 // A seek, an import or a successor can take the stream back to before what readers of DDL messages were told. Their rows need not fit the
 // earlier definitions, nor those on the way. So a table whose schema changes are to come again is dropped, created as it was, and sent again.
-// An archive's is only altered. The messages that follow have new keys, since readers skip those that they have run.
+// An archive's is only altered, and keeps the types that were widened since. If that cannot keep its values, it is set aside.
+// The messages that follow have new keys, since readers skip those that they have run.
 
 // noteRewind marks what readers were told beyond a list. A restart repeats at most the very next schema change, and no row before that.
 func (w *tableWriter) noteRewind() error {
@@ -82,12 +85,63 @@ func (w *tableWriter) findDiffering(listed []*fairfeedv1.Table) (differing []*fa
 	names, remade := w.toldNames(differing), map[int64]bool{}
 	for _, table := range differing {
 		name := names[table.Id]
-		isKept := w.part.Skips.Any() && w.toldBefore(name, ^uint64(0)) != nil
+		later := w.toldBefore(name, ^uint64(0))
+		isKept := w.part.Skips.Any() && later != nil && !convertsColumns(later, table)
 		if !isKept && (isUndone(name, table) || isUndone(nameOf(table), table)) {
 			remade[table.Id] = true
 		}
 	}
 	return differing, remade
+}
+
+// convertsColumns reports whether values would have to be converted, or might be lost, to alter a table back to an earlier one.
+func convertsColumns(later, earlier *fairfeedv1.Table) bool {
+	sameTable, later := later.Id == earlier.Id, proto.CloneOf(later)
+	if sameTable {
+		return !hasColumnsOf(later, earlier) && !hasColumnsOf(earlier, later)
+	}
+	matchColumns(later, earlier)
+	return !hasColumnsOf(later, earlier) && !hasColumnsOf(earlier, later) || !proto.Equal(withTypesOf(later, earlier), earlier)
+}
+
+// widestTS returns until when an archive's readers keep the types that they have of a table, or 0 if the stream is beyond that.
+func (w *tableWriter) widestTS(table *fairfeedv1.Table) uint64 {
+	t := w.register.spreads[nameOf(table)].Told
+	if t == nil || !w.part.Skips.Any() {
+		return 0
+	}
+	ts := t.WidestTS
+	if t.Ahead {
+		ts = max(ts, t.AlteredTS)
+	}
+	if ts <= w.tables.TS {
+		return 0
+	}
+	return ts
+}
+
+// keepingWidest spares readers the earlier types, which their later rows need not fit. TiDB only ever widens a column that keeps its id.
+func (w *tableWriter) keepingWidest(c *fairfeedv1.TableChange, ofList bool) *fairfeedv1.TableChange {
+	had := w.toldBefore(nameOf(c.Before), ^uint64(0))
+	if c.After == nil || w.widestTS(c.Before) == 0 || had.GetId() != c.Before.Id || ofList && c.Before.Id != c.After.Id {
+		return c
+	}
+	c = proto.CloneOf(c)
+	c.Before, c.After = withTypesOf(had, c.Before), withTypesOf(had, c.After)
+	return c
+}
+
+// withTypesOf returns a table whose columns have the types of those with their ids in a model, and take NULL if either does.
+func withTypesOf(model, table *fairfeedv1.Table) *fairfeedv1.Table {
+	table = proto.CloneOf(table)
+	for _, c := range table.Columns {
+		if i := slices.IndexFunc(model.Columns, func(other *fairfeedv1.Column) bool { return other.Id == c.Id }); i >= 0 {
+			like := model.Columns[i]
+			c.Type, c.Length, c.Scale, c.Members, c.Nullable = like.Type, like.Length, like.Scale, like.Members, c.Nullable || like.Nullable
+			c.Unsigned, c.Charset, c.Collation = like.Unsigned, like.Charset, like.Collation
+		}
+	}
+	return table
 }
 
 // remadeIDs returns the physical ids of the tables that a list makes anew.
