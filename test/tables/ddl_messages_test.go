@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 var ddls = flag.Int("ddls", 24, "random ones whose messages a MySQL runs")
@@ -156,7 +157,9 @@ func (l *lab) mustNotHaveStopped(t *testing.T, name string) {
 func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 	t.Parallel()
 	const readers = 8
-	k, target := startTopics(t), startDatabase(t, mySQL)
+	testtool.Find(t, "mysqld")
+	roomy := startLab(t, "--set", "pullers.flags=[--memory-limit, 8GiB]") // Each reader has a sink.
+	k, target := topics{roomy.addFront(t, "--row-format", "mixed"), startBrokers(t)}, startDatabase(t, mySQL)
 	var playing errgroup.Group
 	play := func(name string, test func(*testing.T, string)) {
 		playing.Go(func() error {
