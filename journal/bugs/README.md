@@ -771,6 +771,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Iceberg
 
+- [After its states were deleted, an Iceberg sink dropped the operator's copies of its tables](lost-states-drop-a-copy.md)
 - [Iceberg's decimals, and a catalog's own URI and location, were not as specified](iceberg-decimals-and-locations.md)
 - [An Iceberg table outlasted its source if the sink's states were deleted](iceberg-table-outlasts-deleted-states.md)
 - [A frozen owner took Iceberg's tables back when it woke](woken-owner-takes-iceberg-back.md)

@@ -301,6 +301,9 @@ func TestATableThatGoesWhileTheStatesAreDeletedGoesUnlessItIsAPredecessors(t *te
 				must(t, w.put(sinktest.Row(2, 1, "", 10)), w.Flush(at(10)))
 				w.Close()
 				f.remove("fairfeed/state-*")
+				shop := f.glob("shop")[0]
+				must(t, os.CopyFS(shop+"_backup", os.DirFS(shop)))
+				saved := f.glob("shop_backup/*/*/*")
 				part := w.part
 				part.Name, part.Identity = name, w.identity
 				w = sinktest.Open(t, f, f.env, part).(*writer)
@@ -308,6 +311,9 @@ func TestATableThatGoesWhileTheStatesAreDeletedGoesUnlessItIsAPredecessors(t *te
 				must(t, w.Define(sinktest.Listing(f.tables[0])), w.Flush(at(20)))
 				if shown, files := w.loaded(f, "b") != nil, f.glob("shop/b/data/*"); shown != stays || len(files) > 0 != stays || w.loaded(f, "a") == nil {
 					t.Errorf("the table is shown: %t, and has the files %q", shown, files)
+				}
+				if left := f.glob("shop_backup/*/*/*"); !slices.Equal(left, saved) {
+					t.Errorf("the operator's copy had %q, and has %q", saved, left)
 				}
 			})
 		})

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -167,6 +168,7 @@ func (w *writer) claim(storeID uint64) (err error) {
 }
 
 // findOwnTables is for states that were deleted. It returns the tables that a subscription of this name was the last to publish.
+// A copy that somebody has made has the location of its original.
 func (w *writer) findOwnTables() (found []*entry, _ error) {
 	namespaces, err := w.place.List(w.ctx, "", "")
 	if err != nil {
@@ -178,11 +180,12 @@ func (w *writer) findOwnTables() (found []*entry, _ error) {
 			return nil, err
 		}
 		for _, table := range tables {
-			switch m, err := w.loadOwn(w.ctx, name{namespace, table}); {
+			n := name{namespace, table}
+			switch m, err := w.loadOwn(w.ctx, n); {
 			case err != nil && !isRefusal(err) && !errors.Is(err, syscall.ENOTDIR):
 				return nil, err
-			case m != nil && m.snapshot(m.shown()).Summary[subscriptionSummary] == w.part.Name:
-				found = append(found, &entry{name: name{namespace, table}, Lacking: true})
+			case m != nil && m.snapshot(m.shown()).Summary[subscriptionSummary] == w.part.Name && strings.HasSuffix(m.Location, "/"+n.path()):
+				found = append(found, &entry{name: n, Lacking: true})
 			}
 		}
 	}
