@@ -76,6 +76,8 @@ type history struct {
 	calmSince time.Time
 	// tries counts the times that its whole share has come back early, since it last kept that for long.
 	tries int
+	// cramped counts the checks for which it has lacked room. A few may be a hiccup of its machine.
+	cramped int
 }
 
 // bound is an amount that a puller could not pass, and the last time at which that showed.
@@ -291,16 +293,19 @@ func (r *relief) restore(c check, s state) layout.Shares {
 	})
 }
 
-// rested returns the pullers that are to have their whole shares back, since they have been calm for a while and another lacks room.
+// rested returns the pullers that are to have their whole shares back, since they have been calm for a while and another has long lacked room.
 // Most limps pass, and only work can show that. Each try doubles the wait for the next, so a machine that stays slow is soon left to restore.
 func (r *relief) rested(c check, shares layout.Shares) (rested []string) {
 	var needed bool
 	for _, addr := range c.roster.Serving {
 		h, since := r.pullers[addr], c.now.Add(-r.forget)
-		cramped := !c.health[addr].HasRoom() || slices.ContainsFunc(h.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return r.Scarce || !roomy(r) })
+		cramped := !c.health[addr].HasRoom() || slices.ContainsFunc(h.room.GetResources(), func(r *fairfeedv1.Headroom_Resource) bool { return pressed(r) || !roomy(r) })
 		thinLink := h.limits[capacity.InboundLink].since(since) > 0 || h.limits[capacity.OutboundLink].since(since) > 0
+		if h.cramped++; !cramped {
+			h.cramped = 0
+		}
 		if shares.Of(addr) >= layout.ReliefShare {
-			needed = needed || cramped
+			needed = needed || h.cramped > wakingChecks
 		} else if !cramped && !thinLink && c.now.Sub(h.calmSince)>>h.tries >= boundStands {
 			rested = append(rested, addr)
 		}
