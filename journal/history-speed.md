@@ -82,8 +82,11 @@ The slow new run was not traced. Six slots need 4.3 s for a hot shard's debt, si
 | `5279afcc` | 1 | 22.2 s | 22,000 | 157 s | 1.5 s |
 | Runs, before `d49a9210` | 1 | 13.2 s | 38,000, and 50,000 in the middle | 95 s | 1.4 s |
 | `e5c59d9e` | 7102 | 21.6 s | 23,000 | 132 s | 2.1 s |
+| `2ed7b752` | 7102 | 11.1 s | 45,000 | 89 s | 1.2 s |
+| `5279afcc` | 7102 | 25.8 s | 19,000 | 189 s | 1.5 s |
 
-The third of those waited at the gate with its pullers at 2.5 cores of four, probably since other jobs had the rest. It also read 37,800 shards twice, after [a piece had moved](bugs/a-moment-of-slowness-ends-a-refill.md).
+The third of those waited at the gate with its pullers at 2.5 cores of four, probably since other jobs had the rest. It also read 37,800 shards twice, after [a piece had moved](bugs/a-moment-of-slowness-ends-a-refill.md). The fourth has that fixed, but the machine was quieter too.
+The times are from samples a second apart.
 
 This is where the time went in the second:
 
