@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](tools-names-stop-ordinary-ddl.md) allowed a leftover under the rules of its original, and took for that the first name that the wildcard admits: `users_20270110200000` or `_users`, which never existed.
 
-**Fix.** A leftover is allowed only if its name can stand for just one table. And a command that narrows makes every present leftover wait, since a name does not prove whose rows it has. A timestamp no longer hides which table a leftover has come from, so a narrowing follows that swap as any other.
+**Fix.** A leftover is allowed only if its name can stand for just one table. And a command that narrows makes every present leftover wait, since a name does not prove whose rows it has. A timestamp no longer hides which table a leftover has come from, so a narrowing follows that swap as any other. A shadow table such as `__users_new` belongs first to a table that is listed or has rules.
 
 **Cost.** A stream stops, and asks, if a leftover gets an admitted name after a narrowing, or if its name has a timestamp or a second underscore.
 

@@ -178,6 +178,9 @@ func (r *Rules) replay(former *Rules, trail Trail, isBlind bool) *Rules {
 	}
 	l := *r.list
 	l.since, l.verdicts = s.start, maps.Clone(l.verdicts)
+	if l.scansUntilTS = max(l.scansUntilTS, former.list.scansUntilTS); slices.ContainsFunc(slices.Concat(s.ended, s.last), (*version).hasTaken) {
+		l.scansUntilTS = max(l.scansUntilTS, r.list.since) // The command may not have seen that exchange, and then owes no rows for it.
+	}
 	s.settle(&l, r.list.since)
 	return r.with(&l)
 }

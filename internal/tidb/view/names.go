@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 
@@ -52,11 +53,16 @@ func (r *Rules) originalOf(name tableName) tableName {
 	if !isToolsTable(name) || r.excludesByName(name) || len(r.plain[name]) > 0 {
 		return ""
 	}
-	return findOriginal(name, func(original tableName) bool {
+	fits := func(original tableName) bool {
 		// Where a wildcard sends a tool's tables, they must wait with their original.
 		entry := r.list.byName[original]
 		return r.allows(original, entry) || !r.withholds && entry.GetWaits() != ""
-	})
+	}
+	// A wildcard also admits names that no table has.
+	isKnown := func(original tableName) bool {
+		return (r.list.byName[original].GetListed() || len(r.plain[original]) > 0) && fits(original)
+	}
+	return cmp.Or(findOriginal(name, isKnown), findOriginal(name, fits))
 }
 
 // findOriginal takes the name of a tool's table, and returns the first that it may stand for and that fits, or "".

@@ -366,6 +366,10 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 			lack(someRows + spell(named.name))
 		}
 	}
+	if added := without(v.taken, p.hiddenIDs); len(added) > 0 {
+		p.hiddenIDs = slices.Concat(p.hiddenIDs, added)
+		lack(someRows + spell(named.name))
+	}
 	isVouched := f.heir.table != nil && !isTools && (!s.isBlind || f.keepsRows) ||
 		named.verdict().table == tableAllowed && (!s.isBlind || p.since >= s.trustedTS && v.guessed.GetWaits() == "")
 	if v.until != 0 && (narrows || s.isBlind) && (!isVouched || s.copies.hasGone(s.rules, s.rules.held(v.table, &p), f.heir.table)) {

@@ -217,6 +217,7 @@ func TestOrdinaryDDLOfATableWithAToolsNameStopsNoStream(t *testing.T) {
 		"an unseen leftover":          {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
 		"a leftover with a timestamp": {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "_t_20270110200000_del") + "> 5 yard.w a", "t(a)"},
 		"a second leftover":           {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 yard.w a", "t(a)"},
+		"a second shadow table":       {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_gho", "__t_new") + "> 5 yard.w a", "t(a)"},
 		"that of an excluded table":   {"", "> 1 t a b", "||!shop.t|*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 u c", "u(c)"},
 		"that one, truncated":         {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
 	} {
@@ -345,6 +346,17 @@ func TestAnAnswerSendsNoEarlierRowsOfATableThatItWithholds(t *testing.T) {
 			if isSent := v.sent && !slices.Contains(v.hiddenIDs(), 2); isSent != want {
 				t.Errorf("%s, with %q: sent is %v", name, rules, isSent)
 			}
+		}
+	}
+	// The former rules withhold nothing, so no stream has stopped. The command comes at 5, and only a replay finds an exchange before its position.
+	exchanged = append(exchanged, Step{TS: 4})
+	for command, turnTS := range map[string]uint64{"2 ||shop.t;!shop.u": 5, "2 shop.u: !b||shop.t": 5, "4 ||shop.t;!shop.u": 4} {
+		rules, table := must(played("", exchanged, command)), exchanged[2].Changes[0].After
+		rules = must(rules.Extend(TrailOf(append(trailOf(exchanged, 2), Step{TS: 5})...)))
+		turn := &fairfeedv1.TableChange{Before: table, After: table}
+		rules.At(turnTS).Amend(turn)
+		if !slices.Equal(rules.At(3).of(table).hiddenIDs(), []int64{2}) || rules.At(turnTS).of(table).hiddenIDs() != nil || turn.Snapshot != (turnTS == 4) {
+			t.Errorf("%q hides %v, and then has the turn %v", command, rules.At(3).of(table).hiddenIDs(), turn)
 		}
 	}
 }

@@ -60,6 +60,8 @@ type version struct {
 	previous, next, replacement, namesake *version
 	// isRestored says that a flashback has put it in place.
 	isRestored bool
+	// taken has the physical ids with rows that an exchange has brought from a table of which the command withholds more.
+	taken []int64
 
 	// followed is what the former rules would do if they followed the DDLs. It is nil if the version ended within the former list.
 	// entry is the same, until the command decides on a present table.
@@ -209,6 +211,7 @@ func (s *resolver) take(step Step) {
 			last.namesake = v
 		}
 	}
+	s.noteTaken(step, next)
 	if step.TS > s.Former.list.ts {
 		for m := range s.Former.At(step.TS).moves(step, s.was) {
 			s.inherit(next[m.byName.table.Id], m)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
@@ -83,11 +84,48 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 func (s *resolver) withholdsAnew(v *version, other tableName) bool {
 	for narrows := s.narrows(); narrows && v != nil; v = v.previous {
 		name := nameOf(v.table)
-		if s.rules.excludes(name) && !s.Former.bars(name) || !within(only(s.rules.named(name), (*rule).narrows), s.rules.named(other)) {
+		isNew := func(r *rule) bool {
+			return r.narrows() && !slices.ContainsFunc(s.Former.named(name), func(old *rule) bool { return old.text == r.text })
+		}
+		if s.rules.excludes(name) && !s.Former.bars(name) || !within(only(s.rules.named(name), isNew), s.rules.named(other)) {
 			return true
 		}
 	}
 	return false
+}
+
+// noteTaken sets version.taken for those that a step makes.
+func (s *resolver) noteTaken(step Step, made map[int64]*version) {
+	owners := make(map[int64]*version)
+	for _, c := range step.Changes {
+		for _, id := range schema.PhysicalIDs(c.Before) {
+			owners[id] = s.present[c.Before.Id]
+		}
+	}
+	for _, v := range made {
+		var taken []int64
+		for _, id := range schema.PhysicalIDs(v.table) {
+			owner := owners[id]
+			if owner != nil && owner != v.previous && (slices.Contains(owner.taken, id) || s.withholdsAnew(owner, nameOf(v.table))) {
+				taken = append(taken, id)
+			}
+		}
+		if from := cmp.Or(v.previous, s.dropped[v.table.Id]); from != nil {
+			taken = append(taken, followIDs(from.taken, from.table, v.table)...)
+		}
+		v.taken = slices.Compact(slices.Sorted(slices.Values(taken)))
+	}
+}
+
+func (v *version) hasTaken() bool { return len(v.taken) > 0 }
+
+// followIDs returns the physical ids of a table that may have the rows of some ids of its earlier form.
+func followIDs(some []int64, earlier, table *fairfeedv1.Table) []int64 {
+	ids := schema.PhysicalIDs(table)
+	if !within(some, ids) { // Those rows may be under any new id.
+		some = slices.Concat(some, without(ids, schema.PhysicalIDs(earlier)))
+	}
+	return without(ids, without(ids, some))
 }
 
 // lentTo returns stop.lent for the table that a move makes. That goes on with the rows of from, which may be nil.
@@ -100,9 +138,7 @@ func (s *resolver) lentTo(m move, from *version) (lent []int64) {
 		}
 	}
 	if from != nil {
-		if lent = append(lent, from.stop.lent...); !within(from.stop.lent, ids) { // Those rows may be under any new id.
-			lent = append(lent, without(ids, schema.PhysicalIDs(from.table))...)
-		}
+		lent = append(lent, followIDs(from.stop.lent, from.table, m.byName.table)...)
 	}
 	return without(ids, without(ids, lent))
 }
