@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 )
 
-// keepingNode answers each registration with its events, and keeps the registration until that is withdrawn.
+// keepingNode answers each registration with its events, and keeps the registration until that is withdrawn or its stream ends.
 type keepingNode struct {
 	events   func(*cdcpb.ChangeDataRequest) []*cdcpb.Event
 	compress bool
@@ -34,6 +34,8 @@ func (n *keepingNode) feed(stream cdcpb.ChangeData_EventFeedV2Server) error {
 	if n.count(&n.streams, 1); n.compress {
 		_ = grpc.SetSendCompressor(stream.Context(), gzip.Name)
 	}
+	own := 0
+	defer func() { n.count(&n.registered, -own) }()
 	for {
 		request, err := stream.Recv()
 		if err != nil {
@@ -41,8 +43,10 @@ func (n *keepingNode) feed(stream cdcpb.ChangeData_EventFeedV2Server) error {
 		}
 		message := errorMessage(&cdcpb.Error{RegionNotFound: new(errorpb.RegionNotFound)})
 		if request.GetDeregister() != nil {
+			own--
 			n.count(&n.registered, -1)
 		} else {
+			own++
 			n.count(&n.registered, 1)
 			message.Events = append(n.events(request), rowsMessage(&cdcpb.Event_Row{Type: Initialized}).Events...)
 		}
@@ -78,8 +82,12 @@ func TestTheReadsOfARunShareAStreamAndLeaveNoRegistration(t *testing.T) {
 	if streams := node.count(&node.streams, 0); streams != 1 || !slices.Equal(visited, []uint64{101, 102, 103}) {
 		t.Errorf("visited %v on %d streams", visited, streams)
 	}
-	for request.Run.Close(); node.count(&node.registered, 0) > 0; {
-		time.Sleep(time.Millisecond)
+	// On a slow machine the stream may be closed, and not kept.
+	home := request.Run.stream.home
+	for request.Run.Close(); node.count(&node.registered, 0) > 0; time.Sleep(time.Millisecond) {
+		if home.take() != nil && node.count(&node.registered, 0) > 0 {
+			t.Fatal("an idle stream has registrations")
+		}
 	}
 }
 
