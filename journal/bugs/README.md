@@ -1066,6 +1066,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a repartitioning, an archive kept rows through a TRUNCATE](former-partitions-outlast-truncate.md)
 - [A TRUNCATE of a table that was left out emptied an archive](unfollowed-truncate-empties-archive.md)
 - [A narrower rule overwrote an archive's values in Redis and OpenSearch](narrower-rule-overwrites-archived-values.md)
+- [A crash during a swap deleted an archive's kept rows in OpenSearch](crash-in-swap-loses-kept-rows.md)
+- [In a rolling upgrade, an archive in Redis moved a table's live rows to another's keys](rolling-upgrade-moves-live-rows.md)
+- [An archive in Redis stalled if its user was limited to the pattern's keys](aside-is-outside-redis-acl.md)
 - [An older URI made a mirror of an archive](destination-forgets-it-is-an-archive.md)
 - [An archive kept a truncated partition that it did not skip](archive-ignores-truncated-partition.md)
 - [A restored archive stopped at a table that it had set aside before](restored-archive-stops.md)

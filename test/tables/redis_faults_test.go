@@ -131,6 +131,28 @@ func (c redisCase) renameBehindARow(ownerDies bool) error {
 	return nil
 }
 
+// A process of release 5f0f7990 runs the sink between two others, while the table is rotated.
+func (c redisCase) followAnOwnerThatKeptNoHoldings() {
+	const state, holding = "fairfeed:set:k:{table}:{key}", "holding/k:log:*"
+	part, rotated, next := sinktest.Part(1), sinktest.Table(1, "rotated"), sinktest.Table(2, "log")
+	part.Skips.Delete = true
+	sinktest.Owe(&part, func() keys.Set { return keys.Set{keys.Everything} })
+	w := c.openBare("set=k:{table}:{key}", part)
+	check(c.t, w.Define(sinktest.Listing(sinktest.Table(1, "log"))))
+	stale := c.redis.do("HGET", state, holding)
+	check(c.t, w.Define(destination.Schema{TS: 2, Changes: []*fairfeedv1.TableChange{{Before: sinktest.Table(1, "log"), After: rotated}, {After: next}}}))
+	check(c.t, errors.Join(w.put(sinktest.Row(2, 100, "", 3)), w.reach(1, 4)))
+	progress := strings.Replace(fmt.Sprintf("%s", c.redis.do("HGET", state, "progress")), `"has_holdings":true,`, "", 1)
+	c.redis.do("HSET", state, holding, stale, "progress", progress)
+	c.redis.do("HDEL", state, "holding/k:rotated:*")
+
+	w = c.openBare("set=k:{table}:{key}", part)
+	w.Begin(2)
+	if check(c.t, w.Define(sinktest.Listing(rotated, next))); !slices.Equal(c.redis.keys("k:*"), []string{"k:log:100"}) {
+		c.t.Errorf("the keys are %q", c.redis.keys("k:*"))
+	}
+}
+
 func (c redisCase) replaceAKey() {
 	before, after := sinktest.Table(1, "a"), sinktest.Table(2, "a")
 	after.Indexes[0].Parts = append(after.Indexes[0].Parts, &fairfeedv1.Index_Part{Column: "note"})

@@ -8,12 +8,16 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/keyed"
 	"github.com/fairfeed/fairfeed/internal/sink/sinktest"
 )
 
@@ -47,6 +51,28 @@ func (c searchCase) through(refuses func(*http.Request) bool) string {
 	}))
 	c.t.Cleanup(proxy.Close)
 	return proxy.Listener.Addr().String()
+}
+
+// An owner that finishes its predecessor's move may then undo it, at the same version. The server remembers deletes here.
+func (c searchCase) moveRowsThereAndBack() {
+	ctx, version := c.t.Context(), destination.Version{Epoch: 1, CommitTS: 9}
+	server := must(sink.Parse("opensearch://" + c.search.address + "/moved-{table}")).Destination.(keyed.Server)
+	store := must(server.Connect(ctx, destination.Environment{}, sinktest.Source, 1, time.Minute))
+	defer store.Close()
+	must(store.Load(ctx))
+	check(c.t, store.Claim(ctx, nil, []byte("{}")))
+	store.(keyed.Beginner).Begin(version)
+	layout := must(server.Layout(addressed.Describe(sinktest.Table(1, "a"))))
+	must(store.Apply(ctx, []keyed.Op{{Place: "moved-a", Layout: layout, Key: []byte("moved-a/1"), Row: []byte(`{"id":1}`), StoreKey: []byte("k"), Version: version}}))
+	check(c.t, store.(keyed.Mover).Move(ctx, "moved-a", "moved-b", version))
+	check(c.t, store.(keyed.Mover).Move(ctx, "moved-b", "moved-a", version))
+	var found []string
+	for _, place := range []string{"moved-a", "moved-b"} {
+		check(c.t, store.(keyed.Reader).Read(ctx, place, func(op *keyed.Op) { found = append(found, string(op.Key)) }))
+	}
+	if !slices.Equal(found, []string{"moved-a/1"}) {
+		c.t.Errorf("the indexes have %q", found)
+	}
 }
 
 func (c searchCase) loseAShard() {

@@ -181,7 +181,7 @@ func TestOpenSearch(t *testing.T) {
 		"verified": searchCase.verifyAndRepair, "back": searchCase.seekBack, "replayed": searchCase.repeatAPut,
 		"shard": searchCase.loseAShard, "dropped": searchCase.restoreADroppedTable, "beside": searchCase.restoreBesideAnIndex,
 		"unvouched": searchCase.loseAnIndexWithNoWatermark, "limited": searchCase.meetALimitOnRequests, "idle": searchCase.inspectManyIndexes,
-		"dotted": searchCase.mapDottedNames, "closed": searchCase.closeIndexes,
+		"dotted": searchCase.mapDottedNames, "closed": searchCase.closeIndexes, "moved": searchCase.moveRowsThereAndBack,
 	} {
 		run(name, play)
 	}

@@ -27,9 +27,15 @@ func (w *Writer) claim(storeID uint64) (err error) {
 	if err := w.store.Claim(w.ctx, w.state.claim, next); err != nil {
 		return err
 	}
-	if w.state, err = load(w.ctx, w.store, storeID); w.progress.SubscriptionID != w.part.ID {
+	if w.state, err = load(w.ctx, w.store, storeID); !w.progress.HasHoldings {
+		for place := range w.holdings {
+			w.setHolding(place, nil)
+		}
+	}
+	if w.progress.SubscriptionID != w.part.ID {
 		w.progress = progress{SubscriptionID: w.part.ID}
 	}
+	w.progress.HasHoldings = w.part.Skips.Any()
 	for id, entry := range w.entries {
 		if entry.SubscriptionID == w.part.ID {
 			w.noteLeftOut(id, entry)

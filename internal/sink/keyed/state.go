@@ -58,6 +58,8 @@ type progress struct {
 	Epoch uint64 `json:"epoch,string,omitempty"`
 	// AheadTS is how far the tables may have come. The copy is not whole until the stream is there too.
 	AheadTS uint64 `json:"ahead_ts,string"`
+	// HasHoldings says that the last owner has kept an archive's up. One of release 5f0f7990 leaves them as they were.
+	HasHoldings bool `json:"has_holdings,omitempty"`
 	// WrittenTS is above every row of Epoch that the destination may have.
 	WrittenTS uint64 `json:"written_ts,string,omitempty"`
 	// DeletedTS, unless 0, says that a Forgetful store may have had the deletes of DeletedEpoch up to there.

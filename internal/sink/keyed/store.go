@@ -88,7 +88,7 @@ type Mover interface {
 	// Aside returns a place that is named like another, and has a suffix.
 	Aside(place, suffix string) string
 	// Move gives all the rows of a place to another, which has none but those of an earlier try. Their keys have the same columns there.
-	// No op is under way. Both places have had only versions below this one, which the rows may get.
+	// No op is under way. Neither place has had a version above this one, which the rows may get.
 	Move(ctx context.Context, from, to string, version destination.Version) error
 }
 

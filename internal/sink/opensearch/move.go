@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"math"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/keyed"
 )
@@ -24,42 +23,61 @@ func (*store) Aside(place, suffix string) string {
 
 // Move implements keyed.Mover. It deletes no row until all are copied, so an index that refuses some may be deleted.
 // The server's own reindexing would keep the documents' versions, which mean nothing under another index's offset.
+// A sweep would leave deletes above the move's version, which would refuse rows that come back at that version.
 func (s *store) Move(ctx context.Context, from, to string, version destination.Version) error {
 	if source, err := s.open(ctx, from, nil); err != nil || source.alias == "" {
 		return err
 	}
-	ctx, fail := context.WithCancelCause(ctx)
+	prepare := sync.OnceValue(func() error { return s.prepareLike(ctx, to, from) })
+	err := s.inBatches(ctx, from, version, func(ops []keyed.Op) error {
+		if err := prepare(); err != nil {
+			return err
+		}
+		for i := range ops {
+			ops[i].Place, ops[i].Key = to, append([]byte(to), ops[i].Key[len(from):]...)
+		}
+		refusals, err := s.apply(ctx, ops, true)
+		if len(refusals) > 0 {
+			return destination.Permanentf("the archive's rows must move from index %s to %s, which refuses one, since %w; mend that, or delete %[2]s, and `resume`",
+				from, to, refusals[0].Reason)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.inBatches(ctx, from, version, func(ops []keyed.Op) error {
+		for i := range ops {
+			ops[i].Row = nil
+		}
+		_, err := s.apply(ctx, ops, true)
+		return err
+	})
+}
+
+// inBatches visits the rows that the sink has written to a place, as ops of some version.
+func (s *store) inBatches(ctx context.Context, place string, version destination.Version, visit func([]keyed.Op) error) error {
+	reading, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var ops []keyed.Op
-	size, isPrepared := 0, false
-	send := func() {
-		if len(ops) > 0 && !isPrepared {
-			isPrepared = true
-			if err := s.prepareLike(ctx, to, from); err != nil {
-				fail(err)
-			}
-		}
-		if refusals, err := s.Apply(ctx, ops); err != nil {
-			fail(err)
-		} else if len(refusals) > 0 {
-			fail(destination.Permanentf("the archive's rows must move from index %s to %s, which refuses one, since %w; mend that, or delete %[2]s, and `resume`", from, to, refusals[0].Reason))
-		}
-		ops, size = nil, 0
-	}
-	err := s.Read(ctx, from, func(op *keyed.Op) {
-		if op.StoreKey == nil {
+	size := 0
+	err := s.Read(reading, place, func(op *keyed.Op) {
+		if op.StoreKey == nil || reading.Err() != nil {
 			return
 		}
-		key := append([]byte(to), op.Key[len(from):]...)
-		ops = append(ops, keyed.Op{Place: to, Layout: (*layout)(nil), Key: key, Row: op.Row, StoreKey: op.StoreKey, Version: version})
-		if size += len(op.Row); size >= movedBytes {
-			send()
+		op.Layout, op.Version = (*layout)(nil), version
+		if ops, size = append(ops, *op), size+len(op.Row); size < movedBytes {
+			return
 		}
+		if err := visit(ops); err != nil {
+			fail(err)
+		}
+		ops, size = nil, 0
 	})
-	if send(); err != nil || ctx.Err() != nil {
-		return cmp.Or(context.Cause(ctx), err)
+	if err = cmp.Or(context.Cause(reading), err); err != nil || len(ops) == 0 {
+		return err
 	}
-	return s.Sweep(ctx, []keyed.Sweep{{Place: from, Keys: keys.Set{keys.Everything}, Below: destination.Version{Epoch: math.MaxUint64}}})
+	return visit(ops)
 }
 
 // prepareLike makes sure that a place has an index, with the fields that the sink has mapped in another's, unless it has its own.

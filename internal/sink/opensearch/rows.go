@@ -33,10 +33,12 @@ func appendVersion(dst []byte, v destination.Version) []byte {
 	return hex.AppendEncode(dst, keyed.AppendVersion(binary[:0], v))
 }
 
-// appendAction lets a row replace one of its own version, and a delete only an earlier one.
-func appendAction(dst []byte, op *keyed.Op, to index) []byte {
+// appendAction lets a row replace one of its own version, and a delete only an earlier one, unless it is a move's.
+func appendAction(dst []byte, op *keyed.Op, to index, moves bool) []byte {
 	action := `{"index":{"version_type":"external_gte","_id":"`
-	if op.Row == nil {
+	if op.Row == nil && moves {
+		action = `{"delete":{"version_type":"external_gte","_id":"`
+	} else if op.Row == nil {
 		action = `{"delete":{"version_type":"external","_id":"`
 	}
 	dst = append(append(append(dst, action...), op.Key[len(op.Place)+1:]...), `","_index":"`...)
@@ -54,7 +56,12 @@ func appendAction(dst []byte, op *keyed.Op, to index) []byte {
 // ForgetsDeletes implements keyed.Forgetful. The server does so after index.gc_deletes, and when it restarts.
 func (*store) ForgetsDeletes() {}
 
-func (s *store) Apply(ctx context.Context, ops []keyed.Op) (refusals []keyed.Refusal, _ error) {
+func (s *store) Apply(ctx context.Context, ops []keyed.Op) ([]keyed.Refusal, error) {
+	return s.apply(ctx, ops, false)
+}
+
+// apply passes over an op that has lost to a later version, unless it is a move's.
+func (s *store) apply(ctx context.Context, ops []keyed.Op, moves bool) (refusals []keyed.Refusal, _ error) {
 	var sent []int
 	size := 0
 	for i := range ops {
@@ -75,7 +82,7 @@ func (s *store) Apply(ctx context.Context, ops []keyed.Op) (refusals []keyed.Ref
 			}
 			opened[op.Place] = to
 		}
-		body, sent = appendAction(body, op, to), append(sent, i)
+		body, sent = appendAction(body, op, to, moves), append(sent, i)
 	}
 	if len(sent) == 0 {
 		return refusals, nil
@@ -93,12 +100,12 @@ func (s *store) Apply(ctx context.Context, ops []keyed.Op) (refusals []keyed.Ref
 	if answer.Errors != nil && !*answer.Errors {
 		return refusals, nil
 	}
-	more, err := readFailures(answer.Items, sent)
+	more, err := readFailures(answer.Items, sent, moves)
 	return append(refusals, more...), err
 }
 
 // readFailures refuses a row only for a fault of its own. Any other failure may pass.
-func readFailures(text []byte, sent []int) (refusals []keyed.Refusal, _ error) {
+func readFailures(text []byte, sent []int, moves bool) (refusals []keyed.Refusal, _ error) {
 	var items []map[string]struct{ Error json.RawMessage }
 	if err := json.Unmarshal(text, &items); err != nil || len(items) != len(sent) {
 		return nil, fmt.Errorf("the answer to a bulk of %d actions does not list them", len(sent))
@@ -108,7 +115,7 @@ func readFailures(text []byte, sent []int) (refusals []keyed.Refusal, _ error) {
 			var failure struct{ Type, Reason string }
 			_ = json.Unmarshal(outcome.Error, &failure) // One of no known type fails below.
 			switch kind := failure.Type; {
-			case outcome.Error == nil || kind == "version_conflict_engine_exception":
+			case outcome.Error == nil || kind == "version_conflict_engine_exception" && !moves:
 			case kind == "mapper_parsing_exception" || kind == "strict_dynamic_mapping_exception" ||
 				kind == "illegal_argument_exception" && faultOfRow.MatchString(failure.Reason):
 				summary := "the index's mapping does not take it"

@@ -3,15 +3,24 @@ package redis
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 )
 
-// Aside implements keyed.Mover. The suffix follows the text before the first value, which mostly ends with the table's name.
-func (*rowStore) Aside(place, suffix string) string {
+// tableBeforeValue matches a pattern whose first value follows the table's name.
+var tableBeforeValue = regexp.MustCompile(`^([^{]|\{schema\}|\{table\})*\{table\}:+\{`)
+
+// Aside implements keyed.Mover. The keys must still fit the pattern, to which the sink's user may be limited.
+// So the suffix follows the table's name, or else begins the first value.
+func (s *rowStore) Aside(place, suffix string) string {
 	beginning, _, _ := strings.Cut(place, "*")
-	beginning = strings.TrimRight(beginning, ":")
+	if tableBeforeValue.MatchString(s.text) {
+		beginning = strings.TrimRight(beginning, ":")
+	} else {
+		suffix += "_"
+	}
 	return beginning + suffix + place[len(beginning):]
 }
 

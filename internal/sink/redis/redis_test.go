@@ -86,7 +86,8 @@ func TestAPatternMakesKeysThatOnlyItsPlaceHas(t *testing.T) {
 func TestAMovedRowGetsTheKeyThatItsTableGivesIt(t *testing.T) {
 	stored := sinktest.Row(5, 7, "*:a", 1)
 	for text, wantAside := range map[string]string{
-		"{table}:{key}": "log_x:*%3Aa:7", "{schema}_{table}.v1:{note}:{id}": "shop_log.v1_x:*%3Aa:7", "k{id}:{table}:{note}:z": "k_x7:log:*%3Aa:z",
+		"{table}:{key}": "log_x:*%3Aa:7", "{schema}_{table}.v1:{note}:{id}": "shop_log.v1:_x_*%3Aa:7", "k{id}:{table}:{note}:z": "k_x_7:log:*%3Aa:z",
+		"orders:{key}": "orders:_x_*%3Aa:7",
 	} {
 		p, err := parsePattern(text, false)
 		sinktest.Must(t, err)
@@ -100,7 +101,7 @@ func TestAMovedRowGetsTheKeyThatItsTableGivesIt(t *testing.T) {
 			return l.Place(), string(spelled)
 		}
 		place, key := under("log")
-		aside := new(rowStore).Aside(place, "_x")
+		aside := (&rowStore{store: &store{server: &server{pattern: p}}}).Aside(place, "_x")
 		if key, err = rekey(key, place, aside); key != wantAside {
 			t.Errorf("%s sets a row aside as %q: %v", text, key, err)
 		}
