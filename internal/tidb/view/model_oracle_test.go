@@ -206,6 +206,19 @@ func (m *model) markPast(former modelRules) {
 		known[at] = kinds
 		return kinds
 	}
+	for ts := max(m.position, m.horizon) + 1; ts < m.now(); ts++ { // An exchange that the consumer has yet to pass frees no value.
+		for i := 0; m.states[ts].what == "exchange" && i < len(m.states[ts-1].tables); i++ {
+			lender := m.states[ts-1].tables[i]
+			stays := make(map[int64]bool)
+			m.findLife(ts, lender.life).cells(func(_ string, _, value int64) { stays[value] = true })
+			lender.cells(func(column string, tenant, value int64) {
+				if at := (place{table: lender.fullName(), column: column, tenant: tenant}); !stays[value] && slices.Contains(newly(at), "table") {
+					at.since, at.until = ts, m.now()
+					m.values[value].places = append(m.values[value].places, at)
+				}
+			})
+		}
+	}
 	lastNames, isFirst := make(map[string]string), !slices.ContainsFunc(m.specs[:len(m.specs)-1], modelRules.needsList)
 	for ts := m.now(); ts >= m.horizon; ts-- {
 		for _, t := range m.states[ts].tables {
