@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -301,6 +302,16 @@ func TestALossThatOnePartHasFoundOutlastsAnothersWrites(t *testing.T) {
 	sinktest.Stops(t, f.openTables("{table}?", succeeding(loser.writer)).list(table), "has lost records")
 }
 
+// copyQuietPartition begins again if a file has vanished, since a broker writes its checkpoints later, under temporary names.
+func copyQuietPartition(to, from string) (err error) {
+	for range 10 {
+		if err = errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from))); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
 func TestARunningPartDoesNotHideAnothersLoss(t *testing.T) {
 	t.Parallel()
 	cluster := kafkaserver.StartFor(t, kafkaserver.Config{})
@@ -315,7 +326,7 @@ func TestARunningPartDoesNotHideAnothersLoss(t *testing.T) {
 		must(t, leaders[name].list(table), leaders[name].deliver(edit(5, 1, "", "1=a")))
 		seconds[name] = f.openTables(name+"?", own, secondOfTwo, succeeding(leaders[name].writer))
 		must(t, seconds[name].followList(table), f.awaitMarkers(name))
-		must(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(cluster.PartitionDir(0, f.prefix+name, 0))))
+		must(t, copyQuietPartition(filepath.Join(backup, name), cluster.PartitionDir(0, f.prefix+name, 0)))
 		must(t, seconds[name].deliver(edit(5, 2, "", "2=b")), f.awaitMarkers(name))
 		leaders[name].recheckInterval, seconds[name].recheckInterval = time.Hour, time.Hour
 	}
