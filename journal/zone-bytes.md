@@ -62,7 +62,7 @@ So a job that waits for slots also reads the leaders of a zone in which no pulle
 | Once a zone has been idle for 5 s | 74, 71 s, with two DDLs | 2.0%, 10.7% | Not run |
 | **For 15 s, or at once if its pullers are gone** | 75, 76 s | 0.3%, 2.7% | 156 s |
 
-The last three rows ran on fuller cores than the first. At this size a snapshot still takes up to a quarter longer than with leaders alone.
+The wait has [since become 5 s](logs-follow-slices.md#at-full-size). The last three rows ran on fuller cores than the first. At this size a snapshot still takes up to a quarter longer than with leaders alone.
 Slices that gave each zone an equal share of the shards would end that. Far reads at a lower rank, which take only slots that would idle, were not built: they would hold memory while they wait.
 
 ## The result

@@ -118,6 +118,12 @@ func (p *Process) Kill() {
 // Terminate sends SIGTERM and does not wait.
 func (p *Process) Terminate() { p.end(syscall.SIGTERM) }
 
+// Quit has a Go program write its stacks and exit, and waits for that.
+func (p *Process) Quit() {
+	p.end(syscall.SIGQUIT)
+	<-p.done
+}
+
 func (p *Process) end(signal syscall.Signal) {
 	if p.Running() {
 		p.prompted.Store(true)

@@ -181,7 +181,8 @@ func (r *Rig) terminate(m *member) fault {
 		select {
 		case <-p.Done():
 		case <-ctx.Done():
-			r.mishap(fmt.Errorf("%s did not exit on SIGTERM", m.name))
+			r.mishap(fmt.Errorf("%s did not exit on SIGTERM; its log has its stacks", m.name))
+			p.Quit()
 			return
 		}
 		chance.Sleep(ctx, length/2)
