@@ -42,7 +42,7 @@ Checksums find damage, the cluster's id keeps strangers out, and the keys for wh
 
 ## At full size
 
-Each is one run on a Xeon of 32 cores, with no wrong row. **Other work shared the cores,** at a load of 70 to 170. It left the pullers their CPU, but made them wait for it, and they then hold newcomers back.
+Each is one run on a Xeon of 32 cores, with no wrong row. **Other work shared the cores,** at a load of 60 to 200. It left the pullers their CPU, but made them wait for it, and they then hold newcomers back.
 The runs of `5279afcc` began at a load of 18 and 99, and their pullers' cores were half idle. So these runs trace causes, and do not compare builds. The scan's limit is 100.8 s, and a catch-up's is 0.
 
 | Scenario, seed | Build | Scan: half, 90%, last | Slots: pages, catch-ups, idle | Pullers' idle cores, of 12 | Catch-up | Live, over the limit | Why it was last |
@@ -53,6 +53,7 @@ The runs of `5279afcc` began at a load of 18 and 99, and their pullers' cores we
 | | And reading on at two thirds | 145, 145, 145 s | 72, 8, 20% | 3.7 | 56 s | **1.99, late** | One heir lacked CPU. It gave up its second copies, and got 35 MB/s for the newcomer |
 | 80202 | And legs before copies | 144, 145, 145 s | 72, 9, 18% | 3.0 | Over 65 s | **Never** | The same puller had no second copy at the kill. The drain gave it up after 15 s |
 | | And a drain that holds nothing back, with reading on at four fifths | 138, 140, 140 s | 75, 8, 17% | 2.1 | 22 s | 1.61 | Legs read only the truncated table from the store |
+| 80201 | The same | 138, 140, 140 s | 75, 7, 18% | 4.0 | 25 s | 1.63 | The same |
 | `larkspur-zones`, 88005 | `5279afcc` | 131, 131, 131 s | 80, 0, 20% | 5.3 | 17 s | 1.47 | One zone scanned alone for 15 s |
 | | Idle zones used after 5 s | 133, 134, 134 s | 78, 0, 22% | 3.0 | 14 s | 1.47 | Two zones each waited for one node, and so did not count as idle |
 | 80203 | After 15 s, reading on at two thirds | 150, 150, 150 s | 70, 0, 30% | 2.1 | 15 s | **1.64, late** | One zone had two fifths of the shards. Reading on held its scan up for 10 s |
@@ -86,7 +87,13 @@ Left to try: drop the smallest reserved slice first, now that [a shard's history
 ## Checks
 
 The history check has a new extra, `logs`, which drains one puller after another and damages log files.
-COUNT
+Of 85 seeds from 80001 to 80187, on the builds of the day, 84 passed. Twelve had `tables` and `behind`, and nine had zones and `slow`. On starved cores seven were not fresh when the check stopped waiting, and one of those was not on `5279afcc` either.
+The last 30 ran on the final code:
+
+```
+go run ./lab/history/cmd --puller-bin bin/fairfeed --seeds 80158-80187 --parallel 5 --heavy-bytes 30000 \
+  --extras logs,r-keys,merges,rolling,edits,takeovers,imports,pessimistic,skips,sharing
+```
 
 In seed 80140 a puller that was stopped last, under full load, did not exit. Its drain had ended, and no row was wrong. Reading found no cause, and the check now has such a process write its stacks.
 
