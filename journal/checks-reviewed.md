@@ -676,3 +676,22 @@ A second reader took `6881ad0a..51533e5f`.
 | `9af86226` waited for leases to lapse before a newcomer joined | It hid [a bug](bugs/early-replacement-gets-no-seat.md). The wait is gone |
 | `3c2c7e87` no longer asked that a snapshot with a slow reader counts as scanning | The old test asked after the reader had finished, which can be long after the last page. It now asks just after the store has sent that page, for both readers |
 | `2feac3e4` raised a large row from a third of the memory limit to two fifths | It stands. A third peaks on either side of the limit, so a test of it would fail by chance whichever way it was written. The README still names a third |
+
+## From `5279afcc` to `99f00f97`
+
+An independent model read every change to an existing test, scenario or check. No scenario's bound was changed, nor the judge of `scan_cap`.
+
+| Test | Commit | Verdict |
+|---|---|---|
+| `retry_rate` counts reads on a stream that is kept | d49a9210 | Stricter for repeats on one stream. It was **kinder** to a loop of streams that register nothing, until f0488f36 |
+| The refill tests' `check` | 081273b5 | It was **kinder**, since it asked the refill which keys it owed. f0488f36 restored it |
+| `TestNothingStartsBeforeALossThatTheLastRelease...` | 0915b301 | It was **kinder**: easier inputs replaced the expected failure. Since da7946cc the open cases are expected failures again |
+| The model of withholding | 1232f9d9 to 26bbec73 | Stricter in its stops, scans and printed lines. **Kinder** for a new rule: `mayTake` excuses a copy into an admitted table's leftover. Restoring that means undoing [the fix](bugs/tools-names-stop-ordinary-ddl.md). `checkStop` takes any stop at a swap for right if the rules withhold |
+| The conformance suite creates four subscriptions at once, and the readers of DDL messages one; those get 8 GiB | fc9e3fa5, e0ebb547, 5dc76e93 | **Kinder** in set-up only: many checks no longer meet a cold server at once. Removing `creating` and `creatingReader` would restore it |
+| `TestTheReadsOfARunShareAStream...` | 64d7cdfa | A little **kinder**: a run may close its stream, and not keep it. A stall of 2 s would otherwise fail it |
+| Tests of waiting for late legs and of reading at a former owner; `TestHistoryBehindAHugeTransactionIsReadOnce` | a4f62a66, d49a9210 | Gone with their rules, and replaced. No test has a reader leave a lender that is slow but alive |
+| `burst-delays-quiet-subscription` | d494f717 | As strict: the former scenario is now `high-beside-a-full-feed`, with the same seed and bounds |
+| The consumers' check, their relay and the stand-in's huge pages | 550ab580, a97b598b | As strict: only cheaper |
+| Pages beside a wide window; the rest of second copies; history's streams and window; Redis's keys; `readers=partitions` | b20fe3bd, ffc378c1, d49a9210, d8ac0084, e0ebb547 | New rules, still exact |
+| SeaweedFS's volumes; `contend`; the archives' chapters in place of four expected failures | 5f5b6307, 64a87a4e, 6c3ad211 | As strict |
+| Other expected failures that became plain tests; `strictCatalog`; the feed's model; the two restored in the section above | | Stricter |
