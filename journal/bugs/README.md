@@ -18,6 +18,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
 - [Five times Larkspur lags 11 to 46 s with a puller lost](lag-at-five-times-larkspur.md)
 - [Two million shards on 16 cores lag 6 s as a scan begins](two-million-shards-lag.md)
+- [Wide rows on a hot range can still go over a cliff](hot-range-goes-over-a-cliff.md) (partly fixed)
+- [A puller that limps in a burst can take lag past 5 s](limp-in-a-burst-lags.md) (partly fixed)
 - [A brief lag on nearly full links](brief-lag-on-tight-links.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
@@ -138,6 +140,11 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Lag and the scan cap
 
+- [A hot shard's catch-up stalled its puller, and ended other streams](long-catch-up-ends-other-streams.md)
+- [A slow disk cost every slice its log](slow-disk-costs-every-slice-its-log.md)
+- [An established stream that was behind starved among newcomers](late-stream-starves-among-newcomers.md)
+- [A recut made busy pullers register shards that were not their work](recut-registers-what-it-should-shed.md)
+- [A short limp cost the cluster a puller, and its second copies, for minutes](short-limp-costs-minutes.md)
 - [A refill that outgrew the disk was thrown away](full-refill-is-read-again.md)
 - [A moment of slowness threw a nearly finished refill away](a-moment-of-slowness-ends-a-refill.md)
 - [A saturated puller's window of registrations broke the scan cap](saturated-window-breaks-the-cap.md)
