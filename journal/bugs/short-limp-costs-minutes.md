@@ -8,4 +8,4 @@
 
 **Fix.** While another puller has lacked room for 10 s, one that has been calm for 20 s gets its whole share back, and each try doubles that wait. Copies that are still registering give way first, and the first rest for CPU is 15 s. The cost is that a puller which still limps is tried, and its streams lag until relief acts again. At first one check without room was enough for a try. On a crowded machine an independent reproduction of a limp then failed in two runs of two, and with the 10 s it held in two of two.
 
-**Tests.** `TestAPullerThatHasLimpedSoonGetsItsWorkBackIfOthersLackRoom`, `TestCopiesThatAreStillRegisteringGiveWayFirst`, `TestEachFailedTryOnTheProcessorsDoublesTheRest`. [The runs](../what-tips-a-run.md).
+**Tests.** `TestAPullerThatHasLimpedSoonGetsItsWorkBackIfOthersLackRoom`, `TestAnothersHiccupsAreNoReasonToTryAPullerThatLimped`, `TestCopiesThatAreStillRegisteringGiveWayFirst`, `TestEachFailedTryOnTheProcessorsDoublesTheRest`. [The runs](../what-tips-a-run.md).

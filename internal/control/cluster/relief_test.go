@@ -182,3 +182,20 @@ func TestAPullerThatHasLimpedSoonGetsItsWorkBackIfOthersLackRoom(t *testing.T) {
 		t.Errorf("in an hour of limping it was tried %d times", tries)
 	}
 }
+
+func TestAnothersHiccupsAreNoReasonToTryAPullerThatLimped(t *testing.T) {
+	r, roster := newRelief(5*time.Minute), layout.Roster{Serving: []string{"a", "b"}}
+	now := time.Unix(0, 0)
+	r.pullers["a"], r.pullers["b"] = &history{calmSince: now.Add(-time.Minute)}, &history{}
+	tried := func(saturated bool) bool {
+		return len(r.rested(check{now: now, roster: roster, health: heartbeats{"b": {Saturated: saturated}}}, layout.Shares{"a": 0.1})) > 0
+	}
+	for i := range 100 {
+		if tried(i%wakingChecks > 0) {
+			t.Fatalf("it was tried at check %d", i)
+		}
+	}
+	if tried(true); !tried(true) {
+		t.Error("it was not tried, though the other had long lacked room")
+	}
+}
