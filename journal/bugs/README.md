@@ -20,6 +20,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Two million shards on 16 cores lag 6 s as a scan begins](two-million-shards-lag.md)
 - [Wide rows on a hot range can still go over a cliff](hot-range-goes-over-a-cliff.md) (partly fixed)
 - [A puller that limps in a burst can take lag past 5 s](limp-in-a-burst-lags.md) (partly fixed)
+- [Two million shards on 16 cores lag up to 7 s when a lost puller returns](two-million-shards-lag.md)
 - [A brief lag on nearly full links](brief-lag-on-tight-links.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
@@ -31,7 +32,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A burst that begins behind a backlog can fill a node's memory for feeds](burst-behind-a-backlog.md)
 - [The scan cap can be passed while a puller is frozen or cut off](scan-cap-passed-beside-silent-puller.md)
 - [A new scan makes standing subscriptions late where pullers lack CPU](scan-stalls-quiet-shards.md) (partly fixed)
-- [Three pullers never end a cold start at three times Larkspur](threefold-never-starts.md)
+- [Three pullers are slow to start and to scan at three times Larkspur](threefold-never-starts.md)
 - [A puller that is starved of CPU, or loses packets, takes lag past 5 s](slow-puller-keeps-its-keys.md)
 - [Among a million tables, streams can stall for over 5 s](create-stalls-on-a-million-tables.md)
 
@@ -159,6 +160,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Pages behind a window of registrations pass the scan cap](catch-ups-of-wide-rows.md)
 - [A graceful restart of the storage nodes takes lag past 5 s](store-upgrade.md)
 - [A plain consumer is sent away when its own link is what is full](sent-away-from-its-own-full-link.md)
+- [Registering second copies overloaded their puller](second-copies-register-unpaced.md)
+- [A late consumer's probes listed every shard of a second copy](probes-list-every-shard.md)
 
 ### The cluster
 

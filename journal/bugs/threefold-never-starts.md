@@ -1,4 +1,4 @@
-# Three pullers never end a cold start at three times Larkspur
+# Three pullers are slow to start and to scan at three times Larkspur
 
 **Found by** `fairfeed-lab run scenarios/threefold.yaml`.
 
@@ -47,5 +47,8 @@ On a host that slowed each core by a third, a slightly earlier build took 158 s 
 
 On `8deb2f83` and a quiet host, one run with seed 6107 started in **43.9 s**, which was not traced. Its lag p99 was 2.1 s, and the newcomer took 1.57 times its floor.
 The lab's cores were full for a while, so that run is invalid, and 100.7 ms of work waited at one node, where the scan cap allows 100. So the start ends, but the bug stays open.
+
+The long starts [came with second copies that did not fit](second-copies-register-unpaced.md). With those paced, one valid run of `ed7044e1` started in 34 s, lagged **7.1 s** in the scan, and its newcomer was 4 s late.
+A [further change](../next-limit.md#second-copies-or-the-scan) keeps such copies out of that scan. Live changes take 2.4 of each puller's four cores, so the scan stays short of CPU.
 
 **Scenario.** `scenarios/threefold.yaml`. No small test can show this, since it takes 1.5 million shards.

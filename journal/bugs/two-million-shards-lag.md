@@ -1,12 +1,15 @@
-# Two million shards on 16 cores lag 6 s as a scan begins
+# Two million shards on 16 cores lag up to 7 s when a lost puller returns
 
-**Found by** the lab, in one run [on separate machines](../separate-machines.md#two-million-shards-and-a-lost-zone). On 32 cores the lab's own are full, so no run has been valid.
+**Found by** the lab, [on separate machines](../separate-machines.md#two-million-shards-and-a-lost-zone). No run has been valid: the mass return fills the lab's cores on one machine, and the hosts of separate ones withheld up to 10% at best.
 
-**How it shows.** The healthy subscriptions' lag p99 is 6.2 s, from one peak of 7.8 s as the scan begins. Those that return after a minute are fresh 15 s late, and the newcomer is not live by 220 s. No row is wrong. One node had 153 ms of registrations waiting in the cold start, where the bound is 100.
+**How it shows.** In that best run the healthy subscriptions stayed under 2 s through the scan's start, the kill and the mass return. After the empty puller came back their lag reached 7.3 s, for a p99 of 6.5 s.
+The newcomer was not live by 220 s, and the lab did not confirm nine claims of a full CPU. On one machine the p99 was 3.6 and 4.3 s, and the newcomer was in time. No row is wrong.
 
-**Cause.** At the peak one puller was short of CPU, and its slices were moving. Several had given up their second copies in the cold start, so a killed puller's 97,000 shards were read again from the store.
-Each puller also reads the first row of every table, to notice imports, and here all 500 tables begin on one node. That takes 53 s of its slots.
+**Cause.** With real packets the pullers want three of their four cores before any fault. The peak came as slices moved off one that was short of CPU, soon after the hand-back, and was not traced further.
 
-**Open.** Since that run, fewer pullers register on a node at once. It was not played again. Reading first rows at the lowest priority was built and dropped, since a long scan would then make imports rescan every table.
+**Partly fixed.** [Second copies are paced](second-copies-register-unpaced.md), and the peak as the scan began did not come back. [The journal](../next-limit.md) has every run.
+
+**Open.** A move's registrations are not paced by the CPU. Each puller also reads the first row of every table, and here all 500 begin on one node, which can end its scan up to 15 s after the others.
+Reading those at the lowest priority was built and dropped, since a long scan would then make imports rescan every table.
 
 **Scenario.** `scenarios/extremes/two-million-shards.yaml`. No small test can show this, since it takes pullers whose processors are really full.
