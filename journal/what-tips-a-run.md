@@ -54,7 +54,7 @@ No change was played alone at full size. These figures come from tests and model
 | [A slow disk loses slices, not blocks](bugs/slow-disk-costs-every-slice-its-log.md) | With a disk that takes two thirds, the light slices lose nothing |
 | [A late leg pays for a whole batch](bugs/late-stream-starves-among-newcomers.md) | Its part of the gate's rate rose from 0.12 to over 0.5 |
 | [The heaviest slices change heirs first](bugs/recut-registers-what-it-should-shed.md) | A jump registers 16% of the shards, not 42%. Looser thresholds gave 13 and 11%, and were not kept |
-| [A share comes back after 20 s](bugs/short-limp-costs-minutes.md) | Relief's model failed on 7 of 2,000 days, and on 10 before. That was before a try needed 10 s without room |
+| [A share comes back after 20 s](bugs/short-limp-costs-minutes.md) | Relief's model fails on 9 of 2,000 days, and did on 10 before. It was 7 while one check without room was enough for a try |
 | [A second stream for `high`](bugs/full-feed-delays-every-priority.md) | Lag p99 of 1.16 s behind a burst, where it was 34 to 57 s |
 
 ## Wrong guesses
