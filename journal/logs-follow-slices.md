@@ -42,7 +42,7 @@ Checksums find damage, the cluster's id keeps strangers out, and the keys for wh
 
 ## At full size
 
-Each is one run on a Xeon of 32 cores, with no wrong row. **Other work shared the cores,** at a load of 60 to 200. It left the pullers their CPU, but made them wait for it, and they then hold newcomers back.
+Each is one run on a Xeon of 32 cores, with no wrong row. **Other work shared the cores,** at a load of 50 to 200. It left the pullers their CPU, but made them wait for it, and they then hold newcomers back.
 The runs of `5279afcc` began at a load of 18 and 99, and their pullers' cores were half idle. So these runs trace causes, and do not compare builds. The scan's limit is 100.8 s, and a catch-up's is 0.
 
 | Scenario, seed | Build | Scan: half, 90%, last | Slots: pages, catch-ups, idle | Pullers' idle cores, of 12 | Catch-up | Live, over the limit | Why it was last |
@@ -58,12 +58,13 @@ The runs of `5279afcc` began at a load of 18 and 99, and their pullers' cores we
 | | Idle zones used after 5 s | 133, 134, 134 s | 78, 0, 22% | 3.0 | 14 s | 1.47 | Two zones each waited for one node, and so did not count as idle |
 | 80203 | After 15 s, reading on at two thirds | 150, 150, 150 s | 70, 0, 30% | 2.1 | 15 s | **1.64, late** | One zone had two fifths of the shards. Reading on held its scan up for 10 s |
 | | After 5 s, last nodes apart, and at four fifths | 131, 131, 131 s | 80, 0, 20% | 2.9 | 14 s | 1.44 | One node was alone for the last 13 s |
+| 80204 | The same | 129, 130, 130 s | 81, 0, 19% | 2.4 | 9 s | 1.38 | Not traced |
 
-The last change has a price: 5.3% of the pages' bytes crossed zones, where the scenario's goal is 5%. Before, 2.5% did.
+The last change has a price: 5.3% and 5.0% of the pages' bytes crossed zones, where the scenario's goal is 5%. Before, 2.5% did.
 
 ## What stands in the way of 1.3
 
-- **The catch-up,** 14 to 26 s, in which one consumer reads the whole scan's changes. It would take more parts, or a rolling snapshot.
+- **The catch-up,** 9 to 26 s, in which one consumer reads the whole scan's changes. It would take more parts, or a rolling snapshot.
 - **With faults, the scan,** which takes 1.33 times its limit or more before any log matters.
 - **With faults, the disks.** About 11 GB are owed by then, and the two pullers that are left have 11.9. Any unevenness loses a slice, unless the consumer has read it into its own disk.
   After a recut an old file has keys of two owners, and each keeps all of it.
