@@ -25,6 +25,8 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Stalls and lag
 
+- Seen once in about 270 stops: in history seed 80140, a puller that was stopped last, under full load, [did not exit](logs-follow-slices.md) after its drain. No row was wrong. The check now has such a process write its stacks.
+- Seen once, in an invalid run: a newcomer to tables whose logs were all lost [never went live](history-speed.md).
 - Seen once, on busy cores: a shard with transactions of 8 MB changed its leader every 2.3 s, and a puller of 128 MiB finished no catch-up of it in 68 s. Its status said so.
 - Seen three times, on very busy cores: `large-rows-in-little-memory.yaml` had streams that were not live after two minutes. Two of those builds had changes that were dropped.
 - Seen twice: with 128 MiB and rows of 60 KB, streams still waited for scan slots 60 s after the writes had stopped. It may be plain overload.
@@ -187,6 +189,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 ## Withholding
 
+- By reading: a list so large that it sheds entries may fail `CheckRecord` during a restore.
 None of these has a reproduction here. [The rules](rules-apply-forwards.md#a-stricter-model) has the model's results.
 
 - Each time that the model's oracle got stricter, about one new history in 5,000 failed. The last one has played only a few thousand.
@@ -207,3 +210,12 @@ None of these has a reproduction here. [The rules](rules-apply-forwards.md#a-str
 
 A sink's check has 8 s, whatever `--timeout` says, so such a destination cannot be given to a subscription. Tests met this on cold servers and starved cores, and now create a few sinks at a time.
 Following the caller's deadline was not built: the check waits for every runner, so one that is frozen would then hold a command for the whole timeout.
+
+## From the tests of logs that follow slices, and of archives' moves
+
+- Seen once, under heavy load: a join with 300,000 ranges read a slice from the store.
+- Not tried: an ingest, a range delete or an unsafe recovery while a log is borrowed. No test has a reader leave a lender that is slow but alive.
+- Seen: after an upgrade, a topic with `partition=columns` stops at a rename or a run of gh-ost, since the table then counts as new. `readers=partitions` mended the rename.
+- Seen: an archive's moves leave empty `_archived_` indexes in OpenSearch.
+- By reading: a seek back over `ADD COLUMN` drops that column at a Kafka archive's readers, so a replay that is cut short may lose its values.
+- By reading: a rotation out of the rules, and then `--remove-table`, may overwrite an archive's kept rows.

@@ -59,7 +59,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 ### Kafka
 
 - [In Kafka, the next table of a name replaces the rows that an archive has kept](rotated-table-overwrites-kept-records.md)
-- [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md)
+- [Wider `--columns` doubles the rows of a table with no key, at readers of DDL messages](wider-columns-double-keyless-rows.md)
 - [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md) (partly fixed)
 
 ### PostgreSQL, files and their readers

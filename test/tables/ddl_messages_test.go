@@ -215,6 +215,18 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		r.source.run("INSERT t VALUES (2, 20)")
 		r.mustEqual(k)
 	})
+	play("widened_keyless", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "readers=events", "--columns 'widened_keyless.t: id'")
+		r.source.run("CREATE TABLE t (id INT, a INT); INSERT t VALUES (1, 10)")
+		r.follow(k)
+		k.expect(t, "fairfeed subscription change widened_keyless --force --columns 'widened_keyless.t: id, a'")
+		r.follow(k)
+		var wrong error
+		if got := fmt.Sprint(r.query("SELECT * FROM t")); got != "[[1 10]]" {
+			wrong = fmt.Errorf("the reader has %s", got)
+		}
+		testtool.KnownIssue(t, "wider-columns-double-keyless-rows", wrong)
+	})
 	play("rewound_archive", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "", "--skip delete,truncate,drop")
 		r.source.run("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT t VALUES (1, 10), (2, 20); DELETE FROM t WHERE id = 1")
