@@ -564,3 +564,21 @@ Four testers then spent about twenty minutes each on the fixes, and found 23 bug
 The history check found another, which no unit test had: [an import that skipped a refill](bugs/import-skips-a-consumers-refill.md). It was on the main branch for over an hour, since each author ran only the nearest tests.
 
 The product grew from 130,181 lines to 138,125, of which 1,247 came with the work that had been held back. The plan was to add none.
+
+## After logs came to follow their slices
+
+The full-size runs are one each, on a quiet Xeon of 32 cores. No row was wrong, and each kept every promise.
+
+| Scenario | Build | Lag p99 | Live, over the floor | Pullers' CPU |
+|---|---|---|---|---|
+| `larkspur`, seed 1 | `8855431d` | 0.50 s | 1.07 | 750 s |
+| `larkspur-tables`, seed 1 | `8855431d` | 1.28 s | 1.17 | 807 s |
+| `pullers-fail`, seed 5301 | `5279afcc` | 3.18 s in the scan | 1.27 | |
+| | `8855431d` | 3.27 s in the scan | 1.28 | 870 s |
+
+Each test of 23 changed packages that simulate time was repeated for 5 s on `0953e880`. One of 1,352 failed, for [a bug of the product](bugs/runs-spoil-shared-history.md). 487 ran under 30 times.
+
+Three testers found 14 bugs in these changes, and none that lost a row of the core stream. Most were new: two leaks of withholding, and three in which a sink deleted or misplaced rows, one of them an operator's backup.
+The last fixes of those have had no tester.
+
+The product grew by about 4,600 lines, where the plan was to add none.

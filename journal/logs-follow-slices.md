@@ -99,3 +99,18 @@ go run ./lab/history/cmd --puller-bin bin/fairfeed --seeds 80158-80187 --paralle
 In seed 80140 a puller that was stopped last, under full load, did not exit. Its drain had ended, and no row was wrong. Reading found no cause, and the check now has such a process write its stacks.
 
 [A dropped table's log](bugs/dropped-tables-log-is-not-copied.md) is still left behind, and [a debt of tables that outgrows every disk](bugs/table-debt-is-read-again-for-each-ddl.md) is still read more than once.
+
+## Against the last release
+
+`pullers-fail-tables` ran in turn on `5f0f7990` and `d79ee98f`, each with its own lab, on a quiet EPYC of 32 cores. No row was wrong. The limit is 100.8 s, and the newcomer's bound 180 s from its `create`.
+
+| Seed | Build | Scan | Catch-up | Live, over the limit | History from the store | Lag p99 |
+|---|---|---|---|---|---|---|
+| 80301 | `5f0f7990` | 135 s | Over 74 s | Never | 14.0 GB | 2.8 s |
+| | `d79ee98f`; invalid, as the host withheld 6% | 137 s | 30.5 s | 1.66 | 2.2 GB | 2.7 s |
+| 80302 | `5f0f7990` | 137 s | Over 73 s | Never | 13.5 GB | 2.8 s |
+| | `d79ee98f` | 138 s | 17.7 s | 1.55 | 2.2 GB | 2.6 s |
+| 80303 | `5f0f7990` | 135 s | Over 75 s | Never | 15.8 GB | 2.9 s |
+| | `d79ee98f` | 134 s | 19.2 s | 1.52 | 2.2 GB | 2.8 s |
+
+The gain includes [the changes for a lost backlog](lost-backlogs.md), with which one run on a Xeon had been live at 1.68. The goal of 1.3 is out of a log's reach: the scan alone takes 1.35 times its limit, with the slots 15% idle and 7% on catch-ups, and the pullers half idle.

@@ -141,6 +141,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Lag and the scan cap
 
+- [Runs of history put jobs that share their reads out of step](runs-spoil-shared-history.md)
 - [A hot shard's catch-up stalled its puller, and ended other streams](long-catch-up-ends-other-streams.md)
 - [A slow disk cost every slice its log](slow-disk-costs-every-slice-its-log.md)
 - [An established stream that was behind starved among newcomers](late-stream-starves-among-newcomers.md)

@@ -147,6 +147,7 @@ func (c *historyCall) serve(err error) {
 	}
 	for _, r := range c.readers {
 		r.result, r.task.deserted, r.task.history.shared = result, c.run.opener.task.deserted, c.shared
+		r.source.usual.noteCompany(c.shared)
 		if bounded := messages.MaxBytes == c.messageBytes; !c.request.Long && (bounded || messages.LargestBytes <= r.messageBytes) {
 			r.source.learn(r.task, expectedBytes)
 		}

@@ -33,6 +33,22 @@ type usualShard struct {
 	count     int64
 	linkBytes int64
 	slotTime  time.Duration
+	// company counts down from the last read that was shared. Meanwhile runs wait for company too, which keeps the jobs in step.
+	company int
+}
+
+func (u *usualShard) hadCompany() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.company > 0
+}
+
+func (u *usualShard) noteCompany(shared bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.company = max(u.company-1, 0); shared {
+		u.company = maxRunReads
+	}
 }
 
 // note counts any large shard as one that just fills a run, since it ends the run that meets it.
@@ -73,7 +89,7 @@ func newHistoryRun(readers []*historyReader) *historyRun {
 	first := readers[0]
 	u := &historyRun{opener: *first.read, pool: first.job.pool, waiting: readers}
 	t := first.task
-	u.gathers = t.number <= gatheredShards && !t.begun || t.history.shared
+	u.gathers = t.number <= gatheredShards && !t.begun || t.history.shared || len(readers) > 1 && first.source.usual.hadCompany()
 	u.opener.task = &task{span: t.span, route: t.route, stalls: t.stalls, since: t.since, due: t.due} // its job goes on writing other fields
 	u.opener.inLine, u.stopWaiting = context.WithCancel(first.inLine)
 	return u

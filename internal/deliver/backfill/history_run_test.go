@@ -123,7 +123,7 @@ func TestRunsOfSeveralJobsShareTheirReads(t *testing.T) {
 				stop()
 				readers.Wait()
 			})
-			if seed%2 == 0 && store.historyReads > 3*keyCount/2 {
+			if seed%2 == 0 && store.historyReads > 3*keyCount/4 {
 				t.Errorf("%d jobs read %d shards %d times", jobs, keyCount/2, store.historyReads)
 			}
 		})
