@@ -94,7 +94,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## PostgreSQL and files
 
 - Seen once: a table of two parts read as whole while it still had keys that had been removed. [A fault that fits](bugs/removed-keys-still-come.md) was mended, but the run never repeated.
-- Seen: a process audits one slice at a time, and a slice obeys its subscription's `--scan-rate`. With four replicas at 150 rows a second, 1,600 changed rows in each were still unreported after over two minutes. One such replica should delay the audits of all the others in its process.
 - Seen once: a bucket that failed now and then was left with a `.fairfeed-check-*` file.
 - File sinks reserve their numbers in etcd. That was not tried at its quota, or with hundreds of parts.
 - An imported PostgreSQL sink cannot be taken over while PD is down.

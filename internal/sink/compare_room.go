@@ -35,7 +35,7 @@ type comparison struct {
 	cancel context.CancelCauseFunc
 	// givenUp is when its context ended, if it has.
 	givenUp time.Time
-	// audit says that it begins only when no other runs, and gives way to one that needs its place.
+	// audit says that it begins only beside other audits, and gives way to a comparison that needs its memory.
 	audit bool
 }
 
@@ -71,18 +71,19 @@ func (c *comparisons) enter(ctx context.Context, next *comparison) (_ context.Co
 func (c *comparisons) admit(next *comparison) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var wanted, hung int
+	var verifying, hung int
 	for _, other := range c.running {
-		if other.givenUp.IsZero() {
-			wanted++
-		} else if time.Since(other.givenUp) > endingPatience {
+		switch {
+		case other.givenUp.IsZero() && !other.audit:
+			verifying++
+		case !other.givenUp.IsZero() && time.Since(other.givenUp) > endingPatience:
 			hung++
 		}
 	}
 	if c.room <= hung {
 		next.cancel(errNoRoomToCompare)
 	}
-	fits := len(c.running) < c.room && wanted < concurrentComparisons && (!next.audit || wanted == 0)
+	fits := len(c.running) < c.room && verifying < concurrentComparisons && (!next.audit || verifying == 0)
 	for _, other := range c.running {
 		if other.audit && !next.audit && !fits {
 			other.cancel(errors.New("it has given way to `verify`"))

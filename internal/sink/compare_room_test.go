@@ -58,3 +58,25 @@ func TestAnAuditGivesWayToAComparison(t *testing.T) {
 		t.Error("an audit begins beside a comparison")
 	}
 }
+
+// A slice at a low --scan-rate can take hours.
+func TestASlowAuditHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		c := comparisons{room: 4}
+		for running := range c.room {
+			audit, end, err := c.beginAudit(ctx)
+			if err != nil {
+				t.Fatalf("beside %d audits, got %v", running, err)
+			}
+			context.AfterFunc(audit, end)
+		}
+		if c.admit(&comparison{audit: true}) {
+			t.Error("an audit begins with no memory for it")
+		}
+		if _, _, err := c.begin(ctx); err != nil {
+			t.Errorf("no audit has given way: %v", err)
+		}
+	})
+}

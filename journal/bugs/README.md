@@ -17,7 +17,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [With 64 MiB and two slots a node, snapshots waited for minutes](small-pullers-slow-snapshots.md)
 - [With faults on nearly full links and little CPU, streams never catch up](streams-never-catch-up-on-full-links.md)
 - [Five times Larkspur lags 11 to 46 s with a puller lost](lag-at-five-times-larkspur.md)
-- [Two million shards on 16 cores lag 6 s as a scan begins](two-million-shards-lag.md)
 - [Wide rows on a hot range can still go over a cliff](hot-range-goes-over-a-cliff.md) (partly fixed)
 - [A puller that limps in a burst can take lag past 5 s](limp-in-a-burst-lags.md) (partly fixed)
 - [Two million shards on 16 cores lag up to 7 s when a lost puller returns](two-million-shards-lag.md)
@@ -68,15 +67,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
-
-### Statuses and alerts
-
-
-### What a copy is owed
-
-
-### Security
-
 
 ## Fixed
 
@@ -1062,6 +1052,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Widening a column changed the virtual columns that read it](widening-changes-virtual-values.md)
 - [A delete at a replica went unnoticed before the table had its trigger](delete-before-the-trigger.md)
 - [The audit found a wrong row and did not mend it](audit-passes-over-a-wrong-row.md)
+- [One replica's slow audit held up all the others in its process](slow-audit-holds-up-others.md)
 - [A swap that widened a key stopped at a reader's foreign key](swap-stops-at-foreign-key.md)
 - [An index over an expression was built before the update that made it possible](index-runs-ahead-of-its-rows.md)
 - [A reader's foreign key stopped a replica in PostgreSQL](plain-foreign-key-stops-postgres.md)
