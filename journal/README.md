@@ -38,13 +38,10 @@ Every design that is not named above stands.
 | Snapshots | [Rolling snapshots](rolling-snapshots.md), [shared scans](shared-scans.md), [admission](admission.md), [counting shards](census.md), [progress](progress.md), [shards of real size](real-size.md), [passed-over shards, large shards and slow pullers](idle-slots.md), [the tail of a snapshot](snapshot-tail.md), [priority among backfills](backfill-priority.md) |
 | Who waits | [The first rule](scheduler.md), [small scans](newcomers.md), [one order](one-order.md), [the scan cap](scan-cap.md), [windows of registrations](registration-window.md), [headroom](headroom.md), [steering by the outcome](paths.md), [no CPU to spare](overload.md), [crowding](crowding.md), [being late](being-late.md), [cold starts](starts.md), [those who are behind](those-behind.md), [what streams share](shared-resources.md), [what fails without each mechanism](mechanisms.md) |
 | The cluster | [Slices](slices.md), [standbys](standby.md), [second copies by default](second-copies.md), [frozen pullers](frozen-pullers.md), [noticing them sooner](noticing.md), [losing a zone](zones.md), [keeping bytes in their zone](zone-bytes.md), [relief](relief.md), [relief by rule](relief-by-rule.md), [where work runs](placement.md), [separate machines](scale.md), [choosing a copy](choosing-a-copy.md), [who is who](identity.md), [one port](one-port.md), [a gateway beside the consumer](gateway.md), [sizing](sizing.md), [true statuses](true-statuses.md), [the manual's contradictions](contradictions.md) |
-| Subscriptions | [Splitting the catalog, and `apply`](catalog-split.md), [plans](plans.md), [parts](parts.md), [free parts](free-parts.md), [changes in place](changes-in-place.md) and [their model](editions-model.md), [what a copy is owed](what-a-copy-is-owed.md), [whose rows it holds](whose-copy.md), [witnesses outside etcd](witnesses.md) and [the one owner that replaced them](one-owner.md) and [its model](ownership-model.md), [the roll call](roll-call.md), [mixed versions](mixed-versions.md), [takeovers](takeover-lease.md), [a slow etcd](slow-etcd.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md) |
-| The cluster | [Slices](slices.md), [standbys](standby.md), [second copies by default](second-copies.md), [frozen pullers](frozen-pullers.md), [noticing them sooner](noticing.md), [losing a zone](zones.md), [keeping bytes in their zone](zone-bytes.md), [relief](relief.md), [where work runs](placement.md), [separate machines](scale.md), [choosing a copy](choosing-a-copy.md), [who is who](identity.md), [one port](one-port.md), [a gateway beside the consumer](gateway.md), [sizing](sizing.md), [true statuses](true-statuses.md), [the manual's contradictions](contradictions.md) |
-| Subscriptions | [Splitting the catalog, and `apply`](catalog-split.md), [plans](plans.md), [parts](parts.md), [free parts](free-parts.md), [changes in place](changes-in-place.md) and [their model](editions-model.md), [what a copy is owed](what-a-copy-is-owed.md), [whose rows it holds](whose-copy.md), [witnesses outside etcd](witnesses.md) and [the one owner that replaced them](one-owner.md) and [its model](ownership-model.md), [the roll call](roll-call.md), [the guards of a restore](restores.md), [mixed versions](mixed-versions.md), [takeovers](takeover-lease.md), [a slow etcd](slow-etcd.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md) |
+| Subscriptions | [Splitting the catalog, and `apply`](catalog-split.md), [plans](plans.md), [parts](parts.md), [free parts](free-parts.md), [changes in place](changes-in-place.md) and [their model](editions-model.md), [what a copy is owed](what-a-copy-is-owed.md), [whose rows it holds](whose-copy.md), [witnesses outside etcd](witnesses.md) and [the one owner that replaced them](one-owner.md) and [its model](ownership-model.md), [the roll call](roll-call.md), [mixed versions](mixed-versions.md), [takeovers](takeover-lease.md), [a slow etcd](slow-etcd.md), [GC holds](gc-holds.md), [writes to etcd](write-budget.md), [the guards of a restore](restores.md) |
 | Tables | [Decoding rows](row-codec.md), [following tables by name](tables-by-name.md), [writes that no feed carries](unfed-writes.md), [columns and conditions](columns-and-where.md), [keys only](keys-only.md), [whole transactions](whole-transactions.md), [what typed rows cost](cost-of-typed-rows.md), [rows ahead of the definitions](reading-ahead.md), [wide rows on a hot range](wide-rows.md), [why backfills miss their floor](backfill-floor.md), [schema changes within a long debt](schema-changes-in-a-debt.md), [the Python client](python-client.md) |
 | Sinks | [When rows may go](securing-rows.md), [proof for watermarks](proof-for-watermarks.md), [where they run](where-sinks-run.md) and [when they move](sinks-follow-health.md), [fencing](sink-fencing.md), [markers](sink-markers.md), [the readers' rule](readers-rule.md), [a destination's identity](sink-identity.md), [limits on size](size-limits.md), [receipts](receipts.md), [imports and leftover keys](sink-imports.md), [the driver and its suite](sink-driver.md), [routes and archives](routes-and-archives.md), [what an archive may destroy](archives-keep-everything.md) and [must remember](archive-notes.md), [blocks and DDLs](blocks-and-ddls.md), [Iceberg](iceberg.md), [OpenSearch](opensearch.md), [sweeping after a reload](sweep-after-reload.md), [Kafka's clear](kafka-clear.md), [a real broker](real-kafka.md), [the ends of its partitions](kafka-ends.md), [DDL messages](ddl-messages.md), [tables in Kafka](tables-in-kafka.md), [moving from TiCDC](from-ticdc.md), [proving a copy](verify.md), [the audit](audit.md), [swaps at a replica](replica-swaps.md), [tables](tables-to-sinks.md), [fitting a destination](sink-convergence.md), [speed](sink-speed.md), [PostgreSQL](postgres.md), [its reloads](overwrite-and-sweep.md), [its constraints](sql-constraints.md), [replicas of tables](replicas.md), [their window](replica-window.md), [their rates](rates-of-tables.md) |
 | Right copies of tables | [Debts that follow tables](debts-follow-tables.md), [proving what an import left alone](proving-imports.md), [a million tables](a-million-tables.md), [the allow-list](allow-list.md) and [its replays](replays.md), [green means complete](incomplete.md), [rules that follow renames](lineage.md), [tables that are held back](held-tables.md), [sealed positions](sealed-positions.md), [the replicas' rules](replica-rules.md), [partitions when a key changes](partitions-across-keys.md), [a topic that has had every row](only-what-it-wrote.md), which replaces the inherited rows |
-| CPU, memory and size | [Where the main job's time goes](where-the-time-goes.md), [and at the cliff](at-the-cliff.md), [what tips a run over it](what-tips-a-run.md), [separate machines](separate-machines.md), [the final runs](final-runs.md), [what a change costs](roofline.md), [where the CPU goes](cpu.md), [what a page costs](page-costs.md), [copying pages less](page-copies.md), [small pullers](small-pullers.md), [memory over time](memory.md), [the memory limit](memory-limit.md), [breadth](breadth.md), [many consumers](many-consumers.md), [idle subscriptions](idle-subscriptions.md), [compression](compression.md), [packing changes](packing.md), [joined legs](joined-legs.md), [frames](frames.md) |
-| CPU, memory and size | [Where the main job's time goes](where-the-time-goes.md), [and at the cliff](at-the-cliff.md), [separate machines](separate-machines.md), [the next limit](next-limit.md), [the final runs](final-runs.md), [what a change costs](roofline.md), [where the CPU goes](cpu.md), [what a page costs](page-costs.md), [copying pages less](page-copies.md), [small pullers](small-pullers.md), [memory over time](memory.md), [the memory limit](memory-limit.md), [breadth](breadth.md), [many consumers](many-consumers.md), [idle subscriptions](idle-subscriptions.md), [compression](compression.md), [packing changes](packing.md), [joined legs](joined-legs.md), [frames](frames.md) |
+| CPU, memory and size | [Where the main job's time goes](where-the-time-goes.md), [and at the cliff](at-the-cliff.md), [what tips a run over it](what-tips-a-run.md), [separate machines](separate-machines.md), [the final runs](final-runs.md), [what a change costs](roofline.md), [where the CPU goes](cpu.md), [what a page costs](page-costs.md), [copying pages less](page-copies.md), [small pullers](small-pullers.md), [memory over time](memory.md), [the memory limit](memory-limit.md), [breadth](breadth.md), [many consumers](many-consumers.md), [idle subscriptions](idle-subscriptions.md), [compression](compression.md), [packing changes](packing.md), [joined legs](joined-legs.md), [frames](frames.md), [the next limit](next-limit.md) |
 | The lab | [Computed data](lab-computed-data.md), [replication](lab-replication.md), [TiKV's oddities](lab-awkwardness.md), [limited links and CPU](lab-limits.md), [waste and the work that waits](lab-amplification.md), [two checks among faults](lab-checks-among-faults.md), [a SQL front](sql-front.md), [computed tables](lab-tables.md), [its own cost](lab-cost.md), [a tape of writes, and slow readers](lab-tape.md), [followers](lab-zones.md), [the checker](checker.md), [cores, and the checker's cost](lab-cores-and-checker.md), [slow machines and zones](lab-slow-machines.md), [checking rolling snapshots](lab-rolling-and-changes.md) |
 | Evidence | [What broke](what-broke.md), [an independent check](independent-check.md), [the last check](last-check.md), [the product or the check?](checks.md), [what the campaigns found](campaigns.md), [whose doing lag is](lag-past-5-s.md), [a review of changed tests](checks-reviewed.md) and [of those of withholding](withholding-reviewed.md), [where the manual contradicted itself](contradictions.md), [the history check's runs](history-runs.md) and [its tables](history-of-tables.md), [reading TiKV's source](tikv-audit.md), [other systems](peers.md), [the baseline](baseline.md), [the latest comparisons](comparisons.md), [earlier measurements](measurements.md), [what the fixes cost](cost-of-fixes.md), [the manual's order](manual.md) |

@@ -114,3 +114,13 @@ In seed 80140 a puller that was stopped last, under full load, did not exit. Its
 | | `d79ee98f` | 134 s | 19.2 s | 1.52 | 2.2 GB | 2.8 s |
 
 The gain includes [the changes for a lost backlog](lost-backlogs.md), with which one run on a Xeon had been live at 1.68. The goal of 1.3 is out of a log's reach: the scan alone takes 1.35 times its limit, with the slots 15% idle and 7% on catch-ups, and the pullers half idle.
+
+`larkspur-zones` ran likewise, with `0953e880`. No row was wrong.
+
+| Seed | `5f0f7990` | Its history from the store | `0953e880`: live, over the limit | Lag p99 | Pages that crossed zones |
+|---|---|---|---|---|---|
+| 80311 | Never live | 4.4 GB | 146 s, 1.45 | 1.42 s | 4.65% |
+| 80312 | Never live | 8.4 GB | 137 s, 1.36 | 1.35 s | **5.02%** |
+| 80313 | Never live | 5.7 GB | 136 s, 1.35 | 1.41 s | 4.74% |
+
+The new build read about 0.8 GB of history. Under `5f0f7990` only 1.5 to 2.1% of the pages crossed zones, so using idle zones has taken nearly all of the goal's 5%. A changed byte still crosses 5.3 times, where the goal is 2.5.
