@@ -25,7 +25,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Stalls and lag
 
-- Seen once in about 270 stops: in history seed 80140, a puller that was stopped last, under full load, [did not exit](logs-follow-slices.md) after its drain. No row was wrong. The check now has such a process write its stacks.
 - Seen once, in an invalid run: a newcomer to tables whose logs were all lost [never went live](history-speed.md).
 - Seen once, on busy cores: a shard with transactions of 8 MB changed its leader every 2.3 s, and a puller of 128 MiB finished no catch-up of it in 68 s. Its status said so.
 - Seen three times, on very busy cores: `large-rows-in-little-memory.yaml` had streams that were not live after two minutes. Two of those builds had changes that were dropped.
@@ -63,7 +62,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
 - Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
-- Seen once: under overlapping faults, a puller took 34 s to end after `SIGTERM`, where the manual says 30.
 - Seen: 10 to 30 Go consumers on slow links catch up at about 70 MB/s, or at under 3.
 - Reconnecting with only a session writes to etcd, which may be full.
 
@@ -133,7 +131,6 @@ Stalls and tests:
 - Sorters share memory and disk with no fairness.
 - Seen once: in `scan-stalls-quiet-shards.yaml` the plain stream [fell 14 s behind](bugs/pullers-fail-in-scan.md#a-run-that-failed-beside-the-fix), beginning before the scan.
 - **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
-- Seen: after etcd was wiped under running pullers, none had exited in 75 s, though rows stopped at 58.
 - Seen: each DDL that needs a scan cost about 1 s of a catch-up, so 40 took 46 s and not 6. With rows of 3 MB and a disk of 64 MiB, one stream was still catching up 100 s after the faults.
 - With a change of rules pending, a stream waits for the definitions before `Opened`, with no heartbeat. The released API promises that `Opened` comes first, so none was added. A retry now goes on where the last try was.
 - Seen once, at a load of 200: the SQL front could not commit for two minutes at its start, with an empty error, which is how its client reports a timeout at PD.
@@ -200,7 +197,7 @@ None of these has a reproduction here. [The rules](rules-apply-forwards.md#a-str
 - Seen once: `apply` accepted two subscriptions for one Redis place, and the second then stopped.
 - Seen once: creating a table's topic again restarted a Kafka sink with `UNKNOWN_TOPIC_OR_PARTITION`.
 - Seen: after a flashback, the remedy in `describe` can be refused, and the refusal asks for more flags.
-- Seen: `SIGTERM` took 38 to 59 s among faults, and pullers of 128 MiB peaked at 172 with rows of up to 1 MiB.
+- Seen: pullers of 128 MiB peaked at 172 with rows of up to 1 MiB.
 - By reading: a dry run judges no loss of a shard, so `apply` may still apply half a folder.
 - By reading: once its disk is full, the sorter sorts 48 MiB again for each message. And `memory.Reset` ends the other streams of its connection.
 - Not tried: Kafka's ends across an export and an import, Iceberg's faults at a REST catalog since its fixes, OpenSearch of several nodes, and unclean elections.

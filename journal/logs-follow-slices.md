@@ -96,7 +96,7 @@ go run ./lab/history/cmd --puller-bin bin/fairfeed --seeds 80158-80187 --paralle
   --extras logs,r-keys,merges,rolling,edits,takeovers,imports,pessimistic,skips,sharing
 ```
 
-In seed 80140 a puller that was stopped last, under full load, did not exit. Its drain had ended, and no row was wrong. Reading found no cause, and the check now has such a process write its stacks.
+In seed 80140 a puller that was stopped last, under full load, did not exit. Its drain had ended, and no row was wrong. Reading found no cause, and the check now has such a process write its stacks. A stop [now has a bound](bugs/stop-has-no-bound.md).
 
 [A dropped table's log](bugs/dropped-tables-log-is-not-copied.md) is still left behind, and [a debt of tables that outgrows every disk](bugs/table-debt-is-read-again-for-each-ddl.md) is still read more than once.
 

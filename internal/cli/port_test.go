@@ -20,14 +20,14 @@ import (
 // failingPuller fails as soon as it runs.
 type failingPuller struct{ err error }
 
-func (p failingPuller) Run(context.Context) error       { return p.err }
-func (failingPuller) Register(grpc.ServiceRegistrar)    {}
-func (failingPuller) Drain(context.Context) error       { return nil }
-func (failingPuller) Ready() error                      { return nil }
-func (failingPuller) API() fairfeedv1.FairfeedServer    { return nil }
-func (failingPuller) HeapBytes() int64                  { return 1 << 30 }
-func (failingPuller) Copies(any) memory.Size            { return memory.Size{} }
-func (failingPuller) Sense(l net.Listener) net.Listener { return l }
+func (p failingPuller) Run(_ context.Context, fail func(error)) { fail(p.err) }
+func (failingPuller) Register(grpc.ServiceRegistrar)            {}
+func (failingPuller) Drain(context.Context, func()) error       { return nil }
+func (failingPuller) Ready() error                              { return nil }
+func (failingPuller) API() fairfeedv1.FairfeedServer            { return nil }
+func (failingPuller) HeapBytes() int64                          { return 1 << 30 }
+func (failingPuller) Copies(any) memory.Size                    { return memory.Size{} }
+func (failingPuller) Sense(l net.Listener) net.Listener         { return l }
 
 func TestAPullerStartsAgainOnlyToReopenItsCatalog(t *testing.T) {
 	guard, err := security.Load(security.Files{})

@@ -172,15 +172,14 @@ func (g *Gateway) ClusterID(ctx context.Context, wanted protocol.ClusterID) prot
 }
 
 // Run closes the connections to the pullers once ctx ends.
-func (g *Gateway) Run(ctx context.Context) error {
+func (g *Gateway) Run(ctx context.Context, _ func(error)) {
 	<-ctx.Done()
 	g.clients.close()
-	return nil
 }
 
 // Drain ends the streams, whose consumers reconnect. Left to the closing of the port, they would seem
 // to have hung up, and their leases would be released while they still have rows in hand.
-func (g *Gateway) Drain(context.Context) error {
+func (g *Gateway) Drain(context.Context, func()) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, end := range g.ends {

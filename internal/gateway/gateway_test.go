@@ -12,7 +12,7 @@ func TestAStoppingGatewaysConsumersHaveNotHungUp(t *testing.T) {
 	port, closePort := context.WithCancel(t.Context())
 	early, leave := g.enter(port)
 	defer leave()
-	if err := g.Drain(t.Context()); err != nil {
+	if err := g.Drain(t.Context(), func() {}); err != nil {
 		t.Fatal(err)
 	}
 	late, leave := g.enter(port)

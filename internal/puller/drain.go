@@ -11,26 +11,31 @@ import (
 	"github.com/fairfeed/fairfeed/internal/control/cluster"
 )
 
-// A puller that has handed its slices over stops once none of its log has been read for copyPatience, and no leg has left it for legPatience.
-const copyPatience, legPatience, legPoll = 30 * time.Second, 15 * time.Second, 100 * time.Millisecond
+// A stream that has not left after legPatience is stalled, and loses nothing by a stop.
+const legPatience, legPoll = 15 * time.Second, 100 * time.Millisecond
 
 // Drain hands the puller's slices over with their logs, and gives their streams time to follow. Run must be running.
-func (p *Puller) Drain(ctx context.Context) error {
+func (p *Puller) Drain(ctx context.Context, advanced func()) error {
 	p.draining.Store(true)
 	p.sinks.Leave()
-	defer p.consumers.leases.Drain(ctx)
-	if err := p.member.Drain(ctx); err != nil || len(p.member.View().Owned(p.config.Advertise)) > 0 {
+	defer p.consumers.leases.Drain(context.WithoutCancel(ctx)) // This takes a term at most.
+	if err := p.member.Drain(ctx, advanced); err != nil || len(p.member.View().Owned(p.config.Advertise)) > 0 {
 		return err
 	}
-	p.awaitHeirs(ctx)
-	awaitNone(ctx, p.legs.Readers)
-	return nil
+	advanced()
+	p.awaitHeirs(ctx, advanced)
+	awaitNone(ctx, p.legs.Readers, advanced)
+	return context.Cause(ctx)
 }
 
-// awaitHeirs waits until the owners have copied what they need of the log, or until none has read any for copyPatience.
+// awaitHeirs waits until the owners have copied what they need of the log.
 // It goes by the latest layout, since an owner may itself be leaving.
-func (p *Puller) awaitHeirs(ctx context.Context) {
-	for began := time.Now(); min(time.Since(began), time.Since(p.legs.LastLent())) < copyPatience; {
+func (p *Puller) awaitHeirs(ctx context.Context, advanced func()) {
+	for lent := p.legs.LastLent(); ; {
+		if last := p.legs.LastLent(); last.After(lent) {
+			lent = last
+			advanced()
+		}
 		view := p.member.View()
 		copies := func(member cluster.Info) bool {
 			if member.Address == p.config.Advertise || member.Protocol < version.Protocol || p.health.Of(member.Address).Gone {
@@ -48,10 +53,11 @@ func (p *Puller) awaitHeirs(ctx context.Context) {
 }
 
 // awaitNone waits for the legs to leave, so that no stream stalls, and none loses a read of the store.
-func awaitNone(ctx context.Context, legs func() int) {
+func awaitNone(ctx context.Context, legs func() int, advanced func()) {
 	for fewest, fell := legs(), time.Now(); fewest > 0 && time.Since(fell) < legPatience && wait.Sleep(ctx, legPoll); {
 		if open := legs(); open < fewest {
 			fewest, fell = open, time.Now()
+			advanced()
 		}
 	}
 }

@@ -3,7 +3,6 @@ package puller
 import (
 	"context"
 	"net"
-	"sync"
 
 	"google.golang.org/grpc"
 
@@ -36,21 +35,14 @@ func (s SinkProcess) API() fairfeedv1.FairfeedServer { return nil }
 func (s SinkProcess) Ready() error { return s.p.sinks.Ready() }
 
 // Drain hands the parts to the other processes.
-func (s SinkProcess) Drain(context.Context) error {
+func (s SinkProcess) Drain(context.Context, func()) error {
 	s.p.sinks.Leave()
 	return nil
 }
 
 // Run works until ctx ends, and then closes the process's connections.
-func (s SinkProcess) Run(ctx context.Context) error {
-	defer s.p.close()
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() { s.p.sinks.Run(ctx) })
-	running.Go(func() { s.p.keepContacts(ctx) })
-	return s.p.catalog.Run(ctx)
+func (s SinkProcess) Run(ctx context.Context, fail func(error)) {
+	s.p.runParts(ctx, fail, []func(context.Context) error{s.p.catalog.Run}, s.p.sinks.Run, s.p.keepContacts)
 }
 
 // Sense has nothing to sense: a process that runs only sinks serves no streams.

@@ -156,6 +156,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The cluster
 
+- [A puller could take a minute to exit after SIGTERM, or never exit](stop-has-no-bound.md)
 - [A late puller drained without handing over its log](late-puller-drained-without-its-log.md)
 - [After a few rolling restarts, drains stopped copying the log](restarts-used-up-annexes.md)
 - [A move or a drain threw the slice's log away](moves-threw-the-log-away.md)

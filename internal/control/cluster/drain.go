@@ -11,16 +11,16 @@ import (
 )
 
 // Drain gives up this puller's slices for good, and waits until others hold them and are fresh. That takes as long
-// as the store needs, so it fails only if they stop getting nearer. It returns at once if no other puller is serving.
+// as the store needs, so it calls advanced whenever they get nearer. It returns at once if no other puller is serving.
 // Run must be running.
-func (m *Member) Drain(ctx context.Context) error {
+func (m *Member) Drain(ctx context.Context, advanced func()) error {
 	m.draining.Store(true)
 	m.recordChanged.Raise()
 	self := []string{m.cfg.Self}
 	check := time.NewTicker(m.cfg.timing.settle)
 	defer check.Stop()
 	// Only a new low counts, so shards that come and go cannot keep it for ever.
-	fewest, advanced := uint64(math.MaxUint64), time.Now()
+	fewest := uint64(math.MaxUint64)
 	for {
 		changed, view := m.Changed(), m.View()
 		serving := view.Serving()
@@ -34,9 +34,10 @@ func (m *Member) Drain(ctx context.Context) error {
 		case <-changed:
 		case <-check.C:
 			if left := m.leftToHandOver(ctx, view); left < fewest {
-				fewest, advanced = left, time.Now()
-			} else if time.Since(advanced) > m.cfg.timing.drainStall {
-				return fmt.Errorf("the other pullers have got no nearer to taking over for %v", m.cfg.timing.drainStall)
+				if fewest < math.MaxUint64 { // The first count shows no progress.
+					advanced()
+				}
+				fewest = left
 			}
 		case <-ctx.Done():
 			return fmt.Errorf("wait for other pullers to take over: %w", context.Cause(ctx))

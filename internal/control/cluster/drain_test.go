@@ -2,35 +2,27 @@ package cluster
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
-	"time"
 )
 
-func TestADrainWaitsWhileItAdvances(t *testing.T) {
+func TestADrainAdvancesOnlyWhileItsHeirDoes(t *testing.T) {
 	f := newFixture(t)
-	f.timing.drainStall = time.Nanosecond
 	all := f.startSettled(2)
-	// The first look must not come before the heir has begun, or the second would see no progress.
 	all[1].filling.Store(true)
-	cancelled, cancel := context.WithCancel(t.Context())
-	cancel()
-	_ = all[0].Drain(cancelled)
-	f.await("the heir has heard", func() bool { return len(all[1].View().Awaited(all[1].addr)) > 0 })
-	all[1].unregistered.Store(900)
+	var advances atomic.Int64
+	ctx, cancel := context.WithCancel(t.Context())
 	drained := make(chan error, 1)
-	go func() { drained <- all[0].Drain(t.Context()) }()
-	f.await("the heir has got far", func() bool { return all[1].unregistered.Load() < 800 })
-	if len(drained) > 0 && all[1].unregistered.Load() > 0 {
-		t.Errorf("Drain returned %v", <-drained)
+	go func() { drained <- all[0].Drain(ctx, func() { advances.Add(1) }) }()
+	f.await("the heir has heard", func() bool { return len(all[1].View().Awaited(all[1].addr)) > 0 })
+	f.awaitMore(&all[1].inspections)
+	f.awaitMore(&all[1].inspections)
+	if n := advances.Swap(0); n > 1 { // One may be the heir's beginning.
+		t.Errorf("the drain advanced %d times, though the heir stood still", n)
 	}
-}
-
-func TestADrainThatStallsGivesUp(t *testing.T) {
-	f := newFixture(t)
-	f.timing.drainStall = time.Millisecond
-	all := f.startSettled(2)
-	all[1].filling.Store(true)
-	if err := all[0].Drain(t.Context()); err == nil {
+	all[1].unregistered.Store(900)
+	f.await("the drain has advanced", func() bool { return advances.Load() > 0 })
+	if cancel(); <-drained == nil {
 		t.Error("Drain succeeded, though the heir never caught up")
 	}
 }

@@ -63,7 +63,6 @@ type timing struct {
 	unleased    time.Duration // for which a puller that lost its lease but answers keeps its slices
 	forget      time.Duration // for which an absent puller keeps its seat
 	loadCheck   time.Duration
-	drainStall  time.Duration // for which a drain waits without getting any further
 }
 
 var defaultTiming = timing{
@@ -78,7 +77,6 @@ var defaultTiming = timing{
 	unleased:    2 * time.Minute,
 	forget:      5 * time.Minute,
 	loadCheck:   2 * time.Second,
-	drainStall:  30 * time.Second,
 }
 
 // Member is this puller's place in the cluster. It is safe for concurrent use.

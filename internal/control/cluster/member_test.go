@@ -162,7 +162,7 @@ func TestDrainWaitsForFreshHeirsUnlessItIsLast(t *testing.T) {
 	all[2].filling.Store(true)
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := all[0].Drain(cancelled); !errors.Is(err, context.Canceled) {
+	if err := all[0].Drain(cancelled, func() {}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("Drain returned %v", err)
 	}
 	f.awaitMore(&all[2].inspections)
@@ -172,7 +172,7 @@ func TestDrainWaitsForFreshHeirsUnlessItIsLast(t *testing.T) {
 	all[2].filling.Store(false)
 
 	for i, p := range all {
-		if err := p.Drain(t.Context()); err != nil || p.lists(p) != (i == 2) {
+		if err := p.Drain(t.Context(), func() {}); err != nil || p.lists(p) != (i == 2) {
 			t.Fatalf("Drain %d returned %v with %v", i, err, p.View())
 		}
 		p.stop()

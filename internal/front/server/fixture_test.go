@@ -63,16 +63,15 @@ func (l fakeLegs) Read(stream pullerv1.Puller_ReadServer) error {
 	return l.UnimplementedPullerServer.Read(stream)
 }
 
-func (p *fakePuller) Run(ctx context.Context) error {
+func (p *fakePuller) Run(ctx context.Context, fail func(error)) {
 	select {
 	case <-ctx.Done():
-		return ctx.Err()
 	case err := <-p.fail:
-		return err
+		fail(err)
 	}
 }
 
-func (p *fakePuller) Drain(context.Context) error {
+func (p *fakePuller) Drain(context.Context, func()) error {
 	close(p.draining)
 	<-p.drained
 	return nil

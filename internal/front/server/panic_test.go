@@ -21,7 +21,7 @@ func (p panickingPuller) Register(server grpc.ServiceRegistrar) {
 	fairfeedv1.RegisterFairfeedServer(server, p)
 }
 
-func (panickingPuller) Drain(context.Context) error { return nil }
+func (panickingPuller) Drain(context.Context, func()) error { return nil }
 
 func (panickingPuller) Ack(context.Context, *fairfeedv1.AckRequest) (*fairfeedv1.AckResponse, error) {
 	panic("a planted bug")

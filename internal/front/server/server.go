@@ -48,10 +48,10 @@ type Config struct {
 // Puller is what a Server exposes: a puller, or a process that does one of its jobs.
 type Puller interface {
 	Register(grpc.ServiceRegistrar)
-	// Run returns once ctx ends.
-	Run(ctx context.Context) error
-	// Drain hands the puller's work to the others, and gives up if that stalls.
-	Drain(ctx context.Context) error
+	// Run returns once ctx ends. It calls fail if the process must stop.
+	Run(ctx context.Context, fail func(error))
+	// Drain hands the puller's work to the others, and calls advanced whenever that gets further. ctx ends if it stalls.
+	Drain(ctx context.Context, advanced func()) error
 	// Ready says why the puller should get no traffic, or nil.
 	Ready() error
 	// API gathers the status page and the cluster's metrics. It is nil in a gateway, and in a process that runs only sinks.
@@ -123,11 +123,11 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	working, stopWork := context.WithCancel(context.WithoutCancel(ctx))
-	var parts sync.WaitGroup
+	var parts, pulling sync.WaitGroup
 	parts.Go(func() { stop(grpcServer.Serve(grpcListener)) })
 	parts.Go(func() { stop(grpcServer.Serve(pipe)) })
 	parts.Go(func() { stop(httpServer.Serve(httpListener)) })
-	parts.Go(func() { stop(puller.Run(working)) })
+	pulling.Go(func() { puller.Run(working, stop) })
 	parts.Go(func() { s.config.Guard.Run(working, s.config.Advertise, s.config.Logger) })
 	parts.Go(func() { memoryGuard.Run(working) })
 	// Not awaited: it would wait out greetingTimeout for a browser's unused connection.
@@ -137,16 +137,24 @@ func (s *Server) Serve(ctx context.Context, puller Puller) error {
 
 	select {
 	case <-ctx.Done():
-		s.drain(running, puller)
 	case <-running.Done():
 	}
-	failure := context.Cause(running)
-
-	// Connections close before the puller stops, so every stream ends with UNAVAILABLE.
-	grpcServer.Stop()
-	closeHTTP(httpServer)
-	stopWork()
-	parts.Wait()
+	var failure error
+	err = s.stopInTime(running, func(ctx context.Context, advanced func()) { s.drain(ctx, puller, advanced) }, func() {
+		if failure = context.Cause(running); failure != nil {
+			stopWork()
+			pulling.Wait() // It has not been drained, and a closed connection would free its consumer's lease.
+		}
+		// Connections close before the puller stops, so every stream ends with UNAVAILABLE.
+		grpcServer.Stop()
+		closeHTTP(httpServer)
+		stopWork()
+		pulling.Wait()
+		parts.Wait()
+	})
+	if err != nil {
+		return err
+	}
 	return failure
 }
 
@@ -161,10 +169,14 @@ func (s *Server) newMux(listener net.Listener) cmux.CMux {
 	return mux
 }
 
-func (s *Server) drain(ctx context.Context, puller Puller) {
+// drain does nothing after a failure.
+func (s *Server) drain(ctx context.Context, puller Puller, advanced func()) {
+	if ctx.Err() != nil {
+		return
+	}
 	s.draining.Store(true)
 	s.config.Logger.Info("draining; signal again to stop at once")
-	if err := puller.Drain(ctx); err != nil {
+	if err := puller.Drain(ctx, advanced); err != nil {
 		s.config.Logger.Warn("stopping before the hand-over finished", "error", err)
 	}
 }
