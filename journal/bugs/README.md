@@ -183,6 +183,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [A change to or from `high` stalled every reader of those shards, or did nothing](high-subscription-stalls-all-others.md)
 - [A replay waited for hours behind another's snapshot](replay-starves-behind-snapshot.md)
 - [Idle streams of tables delayed every stream's rows](idle-streams-delay-all-rows.md)
 - [A consumer on a slow link is ended again and again while quick ones keep memory short](slow-link-starves-beside-quick-readers.md)

@@ -14,7 +14,7 @@ It cannot reach 5 s, and would end streams without pause where the link is too s
 **Fix, for `high`.** The shards of `high` subscriptions have a second stream to each node, on a connection of its own. In one run of `scenarios/overload/high-beside-a-full-feed.yaml` the quiet subscription's lag p99 was 1.16 s.
 Tests: `TestSimulationOfTwoStreams`, and the others in `internal/capture/feed/high_test.go`.
 
-**Cost.** One more connection to each node that leads such a shard. A change of priority registers the subscription's shards again, at about 10,000 a second. Both streams share the node's memory for feeds.
+**Cost.** One more connection to each node that leads such a shard. A change of priority registers the subscription's shards again, [a few at a time](high-subscription-stalls-all-others.md). Both streams share the node's memory for feeds.
 
 **Open.** Subscriptions of the other priorities still share a stream, and lag together. A puller could stop following the busiest shards and leave a gap, but their readers must then read that history later, from a store that may be short of CPU. That was not built.
 

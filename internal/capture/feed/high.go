@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/capture/keyspace"
@@ -11,14 +12,19 @@ import (
 // therefore have a stream of their own to each node. The feed treats that stream as one more node, with highStream added to the id.
 const highStream = 1 << 63
 
+// A shard holds its readers' watermarks while it changes streams. So only movesPerNode do that at a time, and none waits long for a slot.
+const movesPerNode = 16
+
 // placement says which keys belong on the high streams. The feed's mutex guards it.
 type placement struct {
 	high keys.Set
 	// The shards of unchecked and of barred may be on the wrong stream. Those of barred could not be registered again at once.
 	unchecked, barred keys.Set
+	// moving has the shards that have left a stream, and may not be live on the other yet.
+	moving []*shard
 }
 
-// SetHigh gives the keys of the high subscriptions. Shards that are on the wrong stream then change over, a few leaves at each tick.
+// SetHigh gives the keys of the high subscriptions. Shards that are on the wrong stream then change over, a few at a time.
 func (f *Feed) SetHigh(set keys.Set) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -60,19 +66,32 @@ func (f *Feed) changeStreams() {
 	if leaves > sampledLeaves && len(found) > 0 {
 		next = found[len(found)-1].Span().End
 	}
+	p.moving = slices.DeleteFunc(p.moving, func(s *shard) bool { return s.State() != queued && s.State() != catchingUp && (s.State() != backingOff || !s.attempt.hinted) })
+	moves := map[uint64]int{}
+	for _, s := range p.moving {
+		moves[s.route.Node]++
+	}
 	var barred []keys.Range
 	for _, s := range found {
-		switch {
-		case s.State() != queued && !s.registered() || s.high == p.high.Overlaps(s.Span()):
-		case !f.mayRegisterAgain(s):
-			barred = append(barred, s.Span())
-		default:
-			f.nodes[s.stream()].dequeueLocked(s)
-			if s.attempt.hinted = true; s.liveAt != 0 {
-				s.attempt.cause = "its priority has changed"
-			}
-			f.backOffLocked(s, time.Now())
+		if s.State() != queued && !s.registered() || s.high == p.high.Overlaps(s.Span()) {
+			continue
 		}
+		if !f.mayRegisterAgain(s) {
+			barred = append(barred, s.Span())
+			continue
+		}
+		if s.registered() {
+			if moves[s.route.Node]++; moves[s.route.Node] > movesPerNode {
+				next = s.Span().Start
+				break
+			}
+			p.moving = append(p.moving, s)
+		}
+		f.nodes[s.stream()].dequeueLocked(s)
+		if s.attempt.hinted = true; s.liveAt != 0 {
+			s.attempt.cause = "its priority has changed"
+		}
+		f.backOffLocked(s, time.Now())
 	}
 	p.unchecked, p.barred = p.unchecked.After(next), p.barred.Union(keys.NewSet(barred...))
 }

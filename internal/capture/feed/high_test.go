@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -28,7 +27,7 @@ func TestAHighShardIsResolvedWhileItsNodesOtherStreamIsLateOrEnded(t *testing.T)
 	})
 }
 
-func TestShardsChangeStreamsAFewLeavesAtATime(t *testing.T) {
+func TestShardsChangeStreamsNoFasterThanTheyGoLiveAgain(t *testing.T) {
 	withRig(t, plentyOfMemory, func(r *rig) {
 		const shards = 3000
 		var routes []tikv.Route
@@ -40,22 +39,26 @@ func TestShardsChangeStreamsAFewLeavesAtATime(t *testing.T) {
 		for range shards/tikv.MaxLookup + 1 {
 			r.routerTurn(tikv.MaxLookup)
 		}
+		notLive := func() int { return shards - r.table.CountStates(keys.Set{keys.Everything})[live] }
+		for notLive() > 0 {
+			r.reroute()
+			r.initializeAll()
+		}
+		r.pass(reregisterAfter)
 		r.SetHigh(keys.Set{keys.Everything})
-		ticks := 0
-		for ; len(r.placement.unchecked) > 0; ticks++ {
+		for tick := range 10 * shards / movesPerNode {
 			r.changeStreams()
-			r.pass(time.Second)
+			r.pass(tickInterval)
 			r.routerTurn(tikv.MaxLookup)
-			r.initializeAll()
+			if down := notLive(); down > movesPerNode {
+				t.Fatalf("at tick %d, %d shards are not live", tick, down)
+			}
+			if tick%5 == 4 {
+				r.initializeAll()
+			}
 		}
-		for range 10 { // Those that were catching up had to wait.
-			r.pass(reregisterAfter)
-			r.changeStreams()
-			r.routerTurn(tikv.MaxLookup)
-			r.initializeAll()
-		}
-		if high := r.nodes[1|highStream].shards.count(); high != shards || ticks < 2 {
-			t.Errorf("after %d ticks the high stream has %d shards of %d", ticks, high, shards)
+		if high := r.nodes[1|highStream].shards.count(); high != shards {
+			t.Errorf("the high stream has %d shards of %d", high, shards)
 		}
 	})
 }

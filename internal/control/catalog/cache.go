@@ -89,7 +89,7 @@ func (c *cache) placedHold() (*catalogv1.Hold, int64) {
 	return c.hold, c.holdRevision
 }
 
-// Changed is closed when a subscription is next created, changed in place or deleted, or the scan
+// Changed is closed when a subscription is next created, changed in place or deleted, or its priority or the scan
 // cap changes. Take it before reading what it guards.
 func (c *cache) Changed() <-chan struct{} {
 	c.mu.RLock()
@@ -220,7 +220,7 @@ func (c *cache) putLocked(sub *Subscription, stale bool) (news bool) {
 		sub.MarkOutdated()
 		return false
 	}
-	if e == nil || e.ID != sub.ID || e.Edition != sub.Edition {
+	if e == nil || e.ID != sub.ID || e.Edition != sub.Edition || e.Priority != sub.Priority {
 		c.notifyLocked()
 	}
 	next := &entry{Standing: Standing{Subscription: sub, Progress: subscription.StartOf(sub)}}

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/internal/backend"
@@ -33,6 +34,12 @@ func TestWatchSignalsWhatChanged(t *testing.T) {
 		t.Fatal("a takeover signalled Changed, or an acknowledgement Outdated")
 	}
 
+	must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", Priority: new(fairfeedv1.SubscriptionSpec_HIGH)}))
+	if !closed(changed) {
+		t.Fatal("a new priority did not signal Changed")
+	}
+
+	changed = w.Changed()
 	check(t, writer.SetScanCap(w.ctx, 9))
 	<-changed
 	if w.ScanCap() != 9 {
