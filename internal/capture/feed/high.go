@@ -66,7 +66,9 @@ func (f *Feed) changeStreams() {
 	if leaves > sampledLeaves && len(found) > 0 {
 		next = found[len(found)-1].Span().End
 	}
-	p.moving = slices.DeleteFunc(p.moving, func(s *shard) bool { return s.State() != queued && s.State() != catchingUp && (s.State() != backingOff || !s.attempt.hinted) })
+	p.moving = slices.DeleteFunc(p.moving, func(s *shard) bool {
+		return s.State() != queued && s.State() != catchingUp && (s.State() != backingOff || !s.attempt.hinted)
+	})
 	moves := map[uint64]int{}
 	for _, s := range p.moving {
 		moves[s.route.Node]++
