@@ -183,6 +183,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [A `high` shard's recovery waited for as long as a burst on others](high-recovery-waits-behind-a-full-feed.md)
 - [A change to or from `high` stalled every reader of those shards, or did nothing](high-subscription-stalls-all-others.md)
 - [A replay waited for hours behind another's snapshot](replay-starves-behind-snapshot.md)
 - [Idle streams of tables delayed every stream's rows](idle-streams-delay-all-rows.md)

@@ -41,17 +41,33 @@ func (d *drain) reached(ts, now uint64) {
 
 func (d *drain) underWay(now uint64) bool { return now < d.untilTS }
 
-// putOffLocked gives back the slot of s, which asks for another a tick later. It declines if a leg waits for s.
+// putOffLocked gives back the slot of s, which asks for another later, if its catch-up would only keep others from the node.
+//
+// Beside high subscriptions, a stream with a queue has one catch-up at a time, since it may stay behind for as long as a burst lasts.
 func (n *node) putOffLocked(s *shard) bool {
+	draining, queues := n.drain.underWay(n.feed.estimatedNow()), !s.high && n.catchUps > 0 && n.queued[0].Load() > longCatchUpBytes
+	if !draining && !queues {
+		return false
+	}
 	n.lockFeed()
 	defer n.feed.mu.Unlock()
-	for w := range n.feed.watches {
-		if w.ranges.Overlaps(s.Span()) {
-			return false
-		}
+	pause := tickInterval
+	if queues && len(n.feed.placement.high) > 0 {
+		pause = retryBackoff.Max
+	} else if !draining || n.feed.watchedLocked(s) {
+		return false
 	}
 	n.feed.interruptLocked(s)
 	s.attempt.hinted = true
-	n.feed.backOffLocked(s, time.Now().Add(tickInterval))
+	n.feed.backOffLocked(s, time.Now().Add(pause))
 	return true
+}
+
+func (f *Feed) watchedLocked(s *shard) bool {
+	for w := range f.watches {
+		if w.ranges.Overlaps(s.Span()) {
+			return true
+		}
+	}
+	return false
 }

@@ -68,3 +68,26 @@ func TestAHighStreamTakesItsTurnBeforeOneThatIsLater(t *testing.T) {
 		t.Errorf("their places are %v and %v", high.stretch(), late.stretch())
 	}
 }
+
+func TestAStreamWithAQueueLeavesItsNodesSlotsToHighShards(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		busy, quiet := []tikv.Route{route(1, 1, 1, "a", "b"), route(2, 1, 1, "b", "c"), route(3, 1, 1, "c", "m")}, route(4, 1, 1, "m", "q")
+		r.SetHigh(keys.Set{quiet.Range})
+		r.startLive(append(busy, quiet)...)
+		ordinary := r.nodes[1]
+		ordinary.queued[0].Store(100 << 20)
+		for _, shard := range busy {
+			r.reject(shard, tikv.ShardError{Reason: tikv.NotLeader})
+		}
+		for range 3 {
+			r.reroute()
+		}
+		if ordinary.catchUps != 1 {
+			t.Errorf("%d catch-ups wait behind the queue", ordinary.catchUps)
+		}
+		ordinary.queued[0].Store(0)
+		if r.reroute(); ordinary.catchUps != len(busy) {
+			t.Errorf("once the queue has gone, %d shards are registered", ordinary.catchUps)
+		}
+	})
+}
