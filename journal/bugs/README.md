@@ -800,6 +800,11 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What the sinks delete, and vouch for
 
+- [After a seek, a later table overwrote an archive's rows in Redis and OpenSearch](list-takes-a-later-table-for-a-successor.md)
+- [Archives in Redis and OpenSearch doubled the rows that a reorganization moved](keyless-archive-doubles-moved-rows.md)
+- [Under segment replication, OpenSearch's moves and sweeps missed rows](move-reads-a-stale-replica.md)
+- [An OpenSearch archive stalled for good at the rename of a table with wide rows](slow-move-never-ends.md)
+- [Behind an ingest pipeline, an OpenSearch archive moved no row](pipeline-keeps-archive-from-moving.md)
 - [A snapshot after a change of key left Redis and OpenSearch empty](sweep-takes-the-snapshot.md)
 - [A route just after `--add-table` left the table under neither name](route-loses-an-added-table.md)
 - [A route in a replay left an added table under neither name](route-in-a-replay-loses-table.md)

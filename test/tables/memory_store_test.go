@@ -275,7 +275,7 @@ func (s *memoryStore) Sweep(_ context.Context, sweeps []keyed.Sweep) (err error)
 func (*memoryStore) Aside(place, suffix string) string { return place + suffix }
 
 // Move may fail after any row.
-func (s *memoryStore) Move(_ context.Context, from, to string, version destination.Version) (err error) {
+func (s *memoryStore) Move(_ context.Context, from, to string, version destination.Version, _ keyed.Pacer) (err error) {
 	for found := true; found && err == nil; {
 		err = s.fenced("moving table_"+from, func() {
 			found = false

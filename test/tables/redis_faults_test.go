@@ -308,3 +308,37 @@ func (c redisCase) narrowDuringASwap() {
 		return len(c.redis.keys("k:*")) == 0
 	})
 }
+
+// A seek skips a rotation, and a DDL before it that has given the table a new id.
+func (c redisCase) skipARotation() {
+	part := sinktest.Part(1)
+	part.Skips.Delete = true
+	sinktest.Owe(&part, func() keys.Set { return keys.Set{keys.Everything} })
+	w := c.openBare("set=k:{table}:{key}", part)
+	check(c.t, errors.Join(w.Define(sinktest.Listing(sinktest.Table(1, "log"))), w.put(sinktest.Row(1, 1, "kept", 2)), w.reach(1, 3)))
+	w.Begin(2)
+	check(c.t, errors.Join(w.Define(sinktest.Listing(sinktest.Table(2, "rotated"), sinktest.Table(3, "log"))), w.put(sinktest.Row(3, 1, "new", 5)), w.reach(2, 6)))
+	if all := fmt.Sprint(c.redis.values("k:")); !strings.Contains(all, "kept") || !strings.Contains(all, "new") {
+		c.t.Errorf("Redis has %s", all)
+	}
+}
+
+func (c redisCase) repartitionWithNoKey() {
+	const split = "ALTER TABLE log REORGANIZE PARTITION %s INTO (PARTITION p%d VALUES LESS THAN (%[2]d), PARTITION %[1]s VALUES LESS THAN (%[3]d))"
+	mustHaveEachOnce := func() {
+		c.t.Helper()
+		if c.holds("none:", ""); len(c.redis.keys("k:log:*")) != 3 {
+			c.t.Errorf("the keys are %q", c.redis.keys("k:*"))
+		}
+	}
+	c.run("CREATE TABLE log (day INT) PARTITION BY RANGE (day) (PARTITION p VALUES LESS THAN (9), PARTITION q VALUES LESS THAN (19)); INSERT log VALUES (1), (5), (15)")
+	c.ask("create", "--table "+c.database+".log --skip delete"+c.sink("set=k:{table}:{key}"))
+	mustHaveEachOnce()
+	c.run(fmt.Sprintf(split, "p", 4, 9))
+	mustHaveEachOnce()
+	c.ask("pause", "")
+	c.run(fmt.Sprintf(split, "q", 14, 19))
+	c.ask("seek", "--to now --snapshot --force")
+	c.ask("resume", "")
+	mustHaveEachOnce()
+}

@@ -31,7 +31,7 @@ func TestRedis(t *testing.T) {
 		"passed": redisCase.sweepWhereChangesHavePassedBy, "crammed": redisCase.invalidateWhileFull, "respelled": redisCase.spellThePatternOtherwise,
 		"refusals": redisCase.mendManyRefusedRows, "large": redisCase.verifyLargeRowsAfterDDLs, "archived": redisCase.stayAnArchive,
 		"rerouted": redisCase.routeInASnapshot, "narrowed": redisCase.narrowDuringASwap, "orphaned": redisCase.dieBetweenARowAndItsRename,
-		"stale":     redisCase.followAnOwnerThatKeptNoHoldings,
+		"stale": redisCase.followAnOwnerThatKeptNoHoldings, "skipped": redisCase.skipARotation, "keyless": redisCase.repartitionWithNoKey,
 		"encrypted": func(c redisCase) { c.speakTLS(secrets) },
 	} {
 		each.run(name, func(t *testing.T) {

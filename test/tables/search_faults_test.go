@@ -64,8 +64,10 @@ func (c searchCase) moveRowsThereAndBack() {
 	store.(keyed.Beginner).Begin(version)
 	layout := must(server.Layout(addressed.Describe(sinktest.Table(1, "a"))))
 	must(store.Apply(ctx, []keyed.Op{{Place: "moved-a", Layout: layout, Key: []byte("moved-a/1"), Row: []byte(`{"id":1}`), StoreKey: []byte("k"), Version: version}}))
-	check(c.t, store.(keyed.Mover).Move(ctx, "moved-a", "moved-b", version))
-	check(c.t, store.(keyed.Mover).Move(ctx, "moved-b", "moved-a", version))
+	pacer := keyed.Pacer{Pace: new(destination.Pace), Timeout: time.Minute}
+	pacer.Start(1<<10, 1<<10)
+	check(c.t, store.(keyed.Mover).Move(ctx, "moved-a", "moved-b", version, pacer))
+	check(c.t, store.(keyed.Mover).Move(ctx, "moved-b", "moved-a", version, pacer))
 	var found []string
 	for _, place := range []string{"moved-a", "moved-b"} {
 		check(c.t, store.(keyed.Reader).Read(ctx, place, func(op *keyed.Op) { found = append(found, string(op.Key)) }))
@@ -73,6 +75,43 @@ func (c searchCase) moveRowsThereAndBack() {
 	if !slices.Equal(found, []string{"moved-a/1"}) {
 		c.t.Errorf("the indexes have %q", found)
 	}
+}
+
+// The server's pipeline adds a field, counts its runs, and shuffles the others. Its requests have a limit.
+func (c searchCase) moveThroughAPipeline() {
+	c.search.do("PUT _ingest/pipeline/count", `{"processors": [{"append": {"field": "runs", "value": "one"}}]}`)
+	c.search.do("PUT _index_template/piped", `{"index_patterns": ["piped-*"], "template": {"settings": {"default_pipeline": "count"}}}`)
+	address := c.through(func(r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/_delete_by_query") || strings.HasSuffix(r.URL.Path, "/_search") {
+			return r.URL.Query().Get("preference") != "_primary" // A replica may lack rows.
+		}
+		return r.ContentLength > 16<<10
+	})
+	c.run(thirtyInA + "ALTER TABLE a ADD (note TEXT, customer INT, total INT, state INT, created_at INT, updated_at INT, email INT, phone INT, city INT, zip INT, country INT, currency INT);" +
+		"UPDATE a SET note = REPEAT('x', 1000)")
+	c.ask("create", fmt.Sprintf("--table 'piped.*' --skip delete --sink 'opensearch://%s/piped-{table}?timeout=1m'", address))
+	c.awaitCount("piped-a", 30)
+	c.run("DELETE FROM a WHERE id > 1; RENAME TABLE a TO b")
+	c.catchUp()
+	c.awaitCount("piped-b", 30)
+	if moved := c.search.do("GET piped-b/_source/7", ""); !strings.Contains(moved, `"runs":["one"]`) {
+		c.t.Errorf("a kept row is now %s", moved)
+	}
+	c.run("TRUNCATE b")
+	c.awaitCount("piped-b", 0)
+	c.ask("delete", "--force")
+}
+
+func (c searchCase) moveRowsWithNoSource() {
+	c.search.do("PUT partial-a", `{"mappings": {"_source": {"excludes": ["n"]}}}`)
+	c.start(thirtyInA, "--skip delete")
+	c.catchUp()
+	c.run("DELETE FROM a WHERE id > 1; RENAME TABLE a TO b")
+	c.expect(c.t, "until fairfeed subscription describe partial | grep -q 'clone it'; do sleep 0.2; done")
+	c.awaitCount("partial-a", 30)
+	c.search.do("DELETE partial-a", "")
+	c.ask("resume", "")
+	c.mustEqual()
 }
 
 func (c searchCase) loseAShard() {

@@ -71,7 +71,7 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 		if a.byAddress {
 			commit.SpareUnseen(effect, a.view.Narrowed(before), a.view.Narrowed(after))
 		}
-		if a.isArchive && a.withholdsColumn(commit.TS, effect) {
+		if a.isArchive && (a.withholdsColumn(commit.TS, effect) || a.movesKeylessRows(effect)) {
 			effect.Emptied, effect.EmptiedPartitions, effect.Snapshot = true, nil, true
 		}
 		if a.view.Amend(effect); a.byAddress {
@@ -93,6 +93,11 @@ func (a audience) effects(commit schema.Commit) ([]*fairfeedv1.TableChange, erro
 func (a audience) withholdsColumn(ts uint64, effect *fairfeedv1.TableChange) bool {
 	seen := &fairfeedv1.TableChange{Before: a.view.At(ts - 1).Narrowed(effect.Before), After: a.view.Narrowed(effect.After), DroppedColumns: effect.DroppedColumns}
 	return len(schema.Undropped(seen)) > 0
+}
+
+// movesKeylessRows reports whether some rows come again under other keys, in a copy that can only set a whole table aside.
+func (a audience) movesKeylessRows(effect *fairfeedv1.TableChange) bool {
+	return a.byAddress && len(schema.Repartitioned(effect)) > 0 && schema.KeyColumns(a.view.Narrowed(effect.After)) == nil
 }
 
 // SendSchemas implements leg.Selector.

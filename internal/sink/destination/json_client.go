@@ -42,7 +42,7 @@ func (e Environment) NewJSONClient(base string, files TLS, conns int, timeout ti
 }
 
 // Call sends a request of bytes as it is, and any other as JSON. Either request or response may be nil.
-// A response that is a func(io.Reader) error reads the answer itself.
+// A response that is a func(io.Reader) error reads the answer itself, and the timeout is then for each read.
 func (c *JSONClient) Call(ctx context.Context, method, path string, request, response any) error {
 	if err := c.call(ctx, method, path, request, response); err != nil {
 		return fmt.Errorf("%s %.300s: %w", method, c.Base+path, err)
@@ -57,8 +57,10 @@ func (c *JSONClient) call(ctx context.Context, method, path string, request, res
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	deadline := time.AfterFunc(c.timeout, func() { cancel(context.DeadlineExceeded) })
+	defer deadline.Stop()
 	sent, err := http.NewRequestWithContext(ctx, method, c.Base+path, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -74,12 +76,26 @@ func (c *JSONClient) call(ctx context.Context, method, path string, request, res
 		return StatusError{answer.StatusCode, string(start), Echoes(string(start), credentialsOf(sent))}
 	}
 	if read, streams := response.(func(io.Reader) error); streams {
-		return read(answer.Body)
+		deadline.Stop()
+		return read(watchedBody{answer.Body, deadline, c.timeout})
 	}
 	if body, err = io.ReadAll(answer.Body); err != nil || response == nil {
 		return err
 	}
 	return json.Unmarshal(body, response)
+}
+
+// watchedBody runs a deadline only while it waits for the server.
+type watchedBody struct {
+	body     io.Reader
+	deadline *time.Timer
+	timeout  time.Duration
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.deadline.Reset(b.timeout)
+	defer b.deadline.Stop()
+	return b.body.Read(p)
 }
 
 // Close ends its connections.

@@ -36,19 +36,31 @@ type holding struct {
 type arrival struct {
 	*table
 	change *fairfeedv1.TableChange
+	// rekeyed says that it has no key, and that rows of an id which it has lost may come again under another.
+	rekeyed bool
 }
 
-func (w *Writer) arrivals(s destination.Schema) (all []arrival) {
+func (w *Writer) arrivals(s destination.Schema, vacated []int64) (all []arrival) {
 	if !w.part.Skips.Any() {
 		return nil
 	}
 	for _, listed := range s.Listed {
-		all = append(all, arrival{w.tableOf(listed), nil})
+		all = append(all, arrival{table: w.tableOf(listed)})
 	}
 	for _, c := range s.Changes {
 		if c.After != nil {
-			all = append(all, arrival{w.tableOf(c.After), c})
+			all = append(all, arrival{table: w.tableOf(c.After), change: c})
 		}
+	}
+	lostFrom := map[string][]int64{}
+	for _, id := range vacated {
+		if entry := w.entries[id]; w.tables.Spares(id) && !w.tables.IsAhead(entry.Entry) {
+			lostFrom[entry.Place] = append(lostFrom[entry.Place], id)
+		}
+	}
+	for i, a := range all {
+		moves := a.change == nil || a.change.Emptied && a.change.Snapshot && a.change.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED
+		all[i].rekeyed = a.KeyColumns == nil && moves && slices.ContainsFunc(lostFrom[w.homeOf(a)], func(id int64) bool { return w.tables.ByID[id] != a.table })
 	}
 	return all
 }
@@ -78,7 +90,9 @@ func (w *Writer) fits(a arrival, h *holding) bool {
 	switch {
 	case h == nil:
 		return true
-	case a.KeyColumns == nil && h.TableID != a.Id && a.change.GetSnapshot(): // Its rows come again under other keys.
+	case a.rekeyed, a.KeyColumns == nil && h.TableID != a.Id && a.change.GetSnapshot(): // Its rows come again under other keys.
+		return false
+	case a.change == nil && h.TableID < a.Id: // No schema change has said that this later table goes on in the rows.
 		return false
 	case before.GetId() == a.Id && h.TableID == a.Id:
 		return keepsValues(a.change)
@@ -225,7 +239,7 @@ func (w *Writer) move(from string, h holding) error {
 	w.mended = append(w.mended, from, to)
 	err := w.store.Save(w.ctx, []Entry{spoiling(from), spoiling(to), entryOf(holdingPrefix+from, h, true)})
 	if err == nil {
-		err = w.store.(Mover).Move(w.ctx, from, to, w.version(w.tables.TS))
+		err = w.store.(Mover).Move(w.ctx, from, to, w.version(w.tables.TS), w.pacer())
 	}
 	if err != nil {
 		return err

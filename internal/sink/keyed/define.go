@@ -56,7 +56,8 @@ func (w *Writer) Define(s destination.Schema) error {
 	if err != nil {
 		return err
 	}
-	vacated, arrivals := w.tables.Vacated(step, w.entries), w.arrivals(s)
+	vacated := w.tables.Vacated(step, w.entries)
+	arrivals := w.arrivals(s, vacated)
 	if s.Listed != nil {
 		err = w.matchList(step.Defined, vacated, w.findDisplaced(arrivals))
 	} else {

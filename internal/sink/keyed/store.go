@@ -20,6 +20,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
@@ -89,7 +90,28 @@ type Mover interface {
 	Aside(place, suffix string) string
 	// Move gives all the rows of a place to another, which has none but those of an earlier try. Their keys have the same columns there.
 	// No op is under way. Neither place has had a version above this one, which the rows may get.
-	Move(ctx context.Context, from, to string, version destination.Version) error
+	Move(ctx context.Context, from, to string, version destination.Version, pacer Pacer) error
+}
+
+// Pacer fits the size of requests to what the server has managed, also in earlier turns.
+type Pacer struct {
+	*destination.Pace
+	Timeout time.Duration
+}
+
+// Timed makes a request of some size, and learns from its outcome.
+func (p Pacer) Timed(size int, request func() error) error {
+	began := time.Now()
+	err := request()
+	switch {
+	case err == nil:
+		p.Succeeded(size, time.Since(began), p.Timeout)
+	case errors.Is(err, ErrTooLarge):
+		p.TooLarge(size)
+	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
+		p.TimedOut(size)
+	}
+	return err
 }
 
 // Beginner is a Store that must know where each epoch's stream begins. No op has a lower version.

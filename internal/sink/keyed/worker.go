@@ -2,11 +2,8 @@ package keyed
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"os"
-	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -154,19 +151,19 @@ func (w *worker) merge(op Op) {
 	}
 }
 
+func (w *Writer) pacer() Pacer { return Pacer{w.part.Pace, w.timeout} }
+
 func (w *worker) apply() error {
 	if len(w.ops) == 0 {
 		return nil
 	}
-	began := time.Now()
-	refusals, err := w.applyInPieces(0, len(w.ops))
-	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
-		w.part.Pace.TimedOut(len(w.encoded))
-	}
-	if err != nil {
+	var refusals []Refusal
+	if err := w.pacer().Timed(len(w.encoded), func() (err error) {
+		refusals, err = w.applyInPieces(0, len(w.ops))
+		return err
+	}); err != nil {
 		return err
 	}
-	w.part.Pace.Succeeded(len(w.encoded), time.Since(began), w.timeout)
 	if w.anyLeftOut.Load() {
 		for i := range w.changes {
 			if isDelete := w.changes[i].Op == fairfeedv1.Change_DELETE; w.sends == allOps || isDelete == (w.sends == onlyDeletes) {

@@ -40,7 +40,8 @@ type description struct {
 	Aliases  map[string]struct{}
 	Mappings struct {
 		Enabled, Dynamic any
-		DynamicTemplates []any `json:"dynamic_templates"`
+		DynamicTemplates []any                                     `json:"dynamic_templates"`
+		Source           struct{ Enabled, Includes, Excludes any } `json:"_source"`
 		field
 	}
 	Settings struct {
@@ -209,7 +210,7 @@ func (s *store) checkNoOffset(ctx context.Context, name string) error {
 		}
 	}
 	query := object{"size": 1, "version": true, "_source": false, "query": object{"exists": object{"field": versionField}}}
-	err := s.Call(ctx, http.MethodPost, url.PathEscape(name)+"/_search", query, &found)
+	err := s.Call(ctx, http.MethodPost, url.PathEscape(name)+"/_search?"+fromPrimaries, query, &found)
 	if err == nil && len(found.Hits.Hits) > 0 && found.Hits.Hits[0].Version > math.MaxUint32 {
 		return destination.Permanentf("index %s has lost its alias %s*, without which its versions mean nothing; put that back, or delete the index", name, aliasPrefix)
 	}

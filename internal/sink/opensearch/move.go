@@ -13,9 +13,6 @@ import (
 	"github.com/fairfeed/fairfeed/internal/sink/keyed"
 )
 
-// movedBytes is about how much one request of a move writes.
-const movedBytes = 512 << 10
-
 // Aside implements keyed.Mover.
 func (*store) Aside(place, suffix string) string {
 	return strings.ToValidUTF8(place[:min(len(place), maxNameBytes-len(suffix))], "") + suffix
@@ -24,12 +21,19 @@ func (*store) Aside(place, suffix string) string {
 // Move implements keyed.Mover. It deletes no row until all are copied, so an index that refuses some may be deleted.
 // The server's own reindexing would keep the documents' versions, which mean nothing under another index's offset.
 // A sweep would leave deletes above the move's version, which would refuse rows that come back at that version.
-func (s *store) Move(ctx context.Context, from, to string, version destination.Version) error {
+func (s *store) Move(ctx context.Context, from, to string, version destination.Version, pacer keyed.Pacer) error {
 	if source, err := s.open(ctx, from, nil); err != nil || source.alias == "" {
 		return err
 	}
-	prepare := sync.OnceValue(func() error { return s.prepareLike(ctx, to, from) })
-	err := s.inBatches(ctx, from, version, func(ops []keyed.Op) error {
+	_, like, err := s.describe(ctx, from)
+	if err != nil {
+		return err
+	}
+	if source := like.Mappings.Source; source.Enabled != nil || source.Includes != nil || source.Excludes != nil {
+		return destination.Permanentf("the archive's rows must move from index %s, whose _source lacks some of their fields; clone it to keep them, delete it, and `resume`", from)
+	}
+	prepare := sync.OnceValue(func() error { return s.prepareLike(ctx, to, from, like) })
+	err = s.inBatches(ctx, from, version, pacer, func(ops []keyed.Op) error {
 		if err := prepare(); err != nil {
 			return err
 		}
@@ -46,7 +50,7 @@ func (s *store) Move(ctx context.Context, from, to string, version destination.V
 	if err != nil {
 		return err
 	}
-	return s.inBatches(ctx, from, version, func(ops []keyed.Op) error {
+	return s.inBatches(ctx, from, version, pacer, func(ops []keyed.Op) error {
 		for i := range ops {
 			ops[i].Row = nil
 		}
@@ -56,7 +60,7 @@ func (s *store) Move(ctx context.Context, from, to string, version destination.V
 }
 
 // inBatches visits the rows that the sink has written to a place, as ops of some version.
-func (s *store) inBatches(ctx context.Context, place string, version destination.Version, visit func([]keyed.Op) error) error {
+func (s *store) inBatches(ctx context.Context, place string, version destination.Version, pacer keyed.Pacer, visit func([]keyed.Op) error) error {
 	reading, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var ops []keyed.Op
@@ -66,10 +70,10 @@ func (s *store) inBatches(ctx context.Context, place string, version destination
 			return
 		}
 		op.Layout, op.Version = (*layout)(nil), version
-		if ops, size = append(ops, *op), size+len(op.Row); size < movedBytes {
+		if ops, size = append(ops, *op), size+len(op.Key)+len(op.Row); size < pacer.Size() {
 			return
 		}
-		if err := visit(ops); err != nil {
+		if err := pacer.Timed(size, func() error { return visit(ops) }); err != nil {
 			fail(err)
 		}
 		ops, size = nil, 0
@@ -77,15 +81,11 @@ func (s *store) inBatches(ctx context.Context, place string, version destination
 	if err = cmp.Or(context.Cause(reading), err); err != nil || len(ops) == 0 {
 		return err
 	}
-	return visit(ops)
+	return pacer.Timed(size, func() error { return visit(ops) })
 }
 
 // prepareLike makes sure that a place has an index, with the fields that the sink has mapped in another's, unless it has its own.
-func (s *store) prepareLike(ctx context.Context, place, model string) error {
-	_, like, err := s.describe(ctx, model)
-	if err != nil {
-		return err
-	}
+func (s *store) prepareLike(ctx context.Context, place, model string, like description) error {
 	_, d, err := s.describe(ctx, place)
 	if isMissing(err) {
 		if err = s.create(ctx, place, object{}); err == nil {

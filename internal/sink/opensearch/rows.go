@@ -26,6 +26,10 @@ const (
 	keyField, versionField = "_fairfeed_key", "_fairfeed_version"
 	// A request of a sweep or a comparison takes pageRows. A query may have 1,024 clauses.
 	pageRows, rangesPerQuery = 2000, 500
+	// Under segment replication, a replica lacks rows even after a refresh.
+	fromPrimaries = "preference=_primary"
+	// scrollLife covers all that a reader does with one page.
+	scrollLife = "1h"
 )
 
 func appendVersion(dst []byte, v destination.Version) []byte {
@@ -91,7 +95,11 @@ func (s *store) apply(ctx context.Context, ops []keyed.Op, moves bool) (refusals
 		Errors *bool
 		Items  json.RawMessage
 	}
-	if err := s.Call(ctx, http.MethodPost, "_bulk?filter_path=errors,items.*.status,items.*.error", body, &answer); err != nil {
+	path := "_bulk?filter_path=errors,items.*.status,items.*.error"
+	if moves {
+		path += "&pipeline=_none" // The rows have been through one.
+	}
+	if err := s.Call(ctx, http.MethodPost, path, body, &answer); err != nil {
 		if status, _ := errors.AsType[destination.StatusError](err); status.Code == http.StatusRequestEntityTooLarge {
 			err = fmt.Errorf("%w, as by its http.max_content_length", keyed.ErrTooLarge)
 		}
@@ -179,7 +187,8 @@ func (s *store) deleteAll(ctx context.Context, from index, query object) error {
 			TimedOut bool `json:"timed_out"`
 			Failures []any
 		}
-		err := s.Call(ctx, http.MethodPost, from.alias+"/_delete_by_query?conflicts=proceed&refresh=true", object{"query": query, "max_docs": pageRows}, &answer)
+		err := s.Call(ctx, http.MethodPost, from.alias+"/_delete_by_query?conflicts=proceed&refresh=true&"+fromPrimaries,
+			object{"query": query, "max_docs": pageRows}, &answer)
 		switch {
 		case err != nil:
 			return err
@@ -199,21 +208,25 @@ func (s *store) Read(ctx context.Context, place string, visit func(*keyed.Op)) e
 		return err
 	}
 	const wanted = "filter_path=_scroll_id,_shards.failed,hits.hits._id,hits.hits._source"
-	path, request := url.PathEscape(place)+"/_search?scroll=1m&"+wanted, object{"size": pageRows / 4, "sort": "_doc"}
-	for {
-		p := page{visit: func(id string, source []byte) {
-			op := readDocument(source)
-			op.Place, op.Key = place, []byte(place+"/"+id)
-			visit(&op)
-		}}
+	path, request := url.PathEscape(place)+"/_search?scroll="+scrollLife+"&"+fromPrimaries+"&"+wanted, object{"size": pageRows / 4, "sort": "_doc"}
+	p := page{visit: func(id string, source []byte) {
+		op := readDocument(source)
+		op.Place, op.Key = place, []byte(place+"/"+id)
+		visit(&op)
+	}}
+	defer func() {
+		if p.scroll != "" {
+			_ = s.Call(context.WithoutCancel(ctx), http.MethodDelete, "_search/scroll", object{"scroll_id": p.scroll}, nil) // The scroll expires anyway.
+		}
+	}()
+	for ; ; p.hits = 0 {
 		if err := s.Call(ctx, http.MethodPost, path, request, p.read); err != nil || p.failedShards > 0 {
 			return cmp.Or(err, fmt.Errorf("%d shards of %s could not be read", p.failedShards, place))
 		}
 		if p.hits == 0 {
-			_ = s.Call(ctx, http.MethodDelete, "_search/scroll", object{"scroll_id": p.scroll}, nil) // It expires anyway.
 			return nil
 		}
-		path, request = "_search/scroll?"+wanted, object{"scroll": "1m", "scroll_id": p.scroll}
+		path, request = "_search/scroll?"+wanted, object{"scroll": scrollLife, "scroll_id": p.scroll}
 	}
 }
 
@@ -266,16 +279,26 @@ func (s *store) FindLossy(ctx context.Context, of keyed.Layout) (lossy []string,
 	return lossy, err
 }
 
-// readDocument undoes appendAction. Whatever follows the sink's fields stays in the row, and so makes it differ.
-func readDocument(source []byte) (op keyed.Op) {
-	at := bytes.LastIndex(source, []byte(`"`+keyField+`":`))
-	own := ownFields.FindSubmatch(source[max(at, 0):])
-	if own == nil {
-		return op
+// readDocument undoes appendAction. An ingest pipeline may have put the fields in any order.
+func readDocument(source []byte) keyed.Op {
+	op, hasVersion := keyed.Op{Row: []byte("{")}, false
+	decoder := json.NewDecoder(bytes.NewReader(source))
+	for _, err := decoder.Token(); err == nil && decoder.More(); {
+		var value json.RawMessage
+		start := decoder.InputOffset()
+		name, _ := decoder.Token() // The page's decoder has checked the syntax.
+		switch err = decoder.Decode(&value); name {
+		case keyField:
+			op.StoreKey, _ = hex.AppendDecode(nil, bytes.Trim(value, `"`))
+		case versionField:
+			hasVersion = true
+		default:
+			op.Row = append(append(op.Row, bytes.TrimLeft(source[start:decoder.InputOffset()], ", \t\r\n")...), ',')
+		}
 	}
-	op.StoreKey, _ = hex.AppendDecode(nil, own[1])
-	op.Row = append(bytes.TrimSuffix(source[:at:at], []byte(",")), source[at+len(own[0]):]...)
+	if !hasVersion {
+		return keyed.Op{}
+	}
+	op.Row = append(bytes.TrimSuffix(op.Row, []byte(",")), '}')
 	return op
 }
-
-var ownFields = regexp.MustCompile(`^"` + keyField + `":"(\w*)","` + versionField + `":"\w*"`)

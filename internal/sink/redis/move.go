@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/keyed"
 )
 
 // tableBeforeValue matches a pattern whose first value follows the table's name.
@@ -37,7 +38,7 @@ end
 if redis.call('HLEN', KEYS[2]) == 1 then redis.call('HDEL', KEYS[2], '') end`)
 
 // Move implements keyed.Mover. The rows keep their versions.
-func (s *rowStore) Move(ctx context.Context, from, to string, _ destination.Version) error {
+func (s *rowStore) Move(ctx context.Context, from, to string, _ destination.Version, _ keyed.Pacer) error {
 	return s.scan(ctx, "HSCAN", []any{versionsKey(from)}, nil, func(page [][]byte) error {
 		args := []any{s.stateKey, versionsKey(from), versionsKey(to), s.owner}
 		for i := 0; i < len(page); i += 2 {
