@@ -41,4 +41,4 @@ One move is stored at a time, and the next owner finishes it. Tables that swap n
 ## What was played
 
 The conformance chapters "swaps", "rotations" and "withholding" fail without these rules in files, webhooks, MySQL and Redis, wherever that kind had the bug.
-Sixteen random histories of seven rounds mixed renames, swaps, truncations, drops, repartitionings, failing calls and seeks both ways, and demanded each deleted row at least once. The eight in Redis and in memory passed, and so did two in PostgreSQL and one in files. One in files found [an open bug](bugs/rotation-hides-rows-of-former-ids.md). The other four were two histories that got no watermark, probably since they sought to just beyond the position with no snapshot, which skips changes.
+Sixteen random histories of seven rounds mixed renames, swaps, truncations, drops, repartitionings, failing calls and seeks both ways, and demanded each deleted row at least once. The eight in Redis and in memory passed, and so did two in PostgreSQL and one in files. One in files found [another bug](bugs/rotation-hides-rows-of-former-ids.md). The other four were two histories that got no watermark, probably since they sought to just beyond the position with no snapshot, which skips changes.

@@ -11,9 +11,9 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Sinks
 
+- An archive knows of no rotation in history that it has lost, or that ran while the table was left out. The next table of that name then replaces its rows of the same keys, as after a `TRUNCATE`. A webhook's receiver is told of none that a seek skips.
 - An archive in files, in Kafka or behind a webhook [knows of no swap](archive-notes.md) in history that it has lost, or from before the upgrade. A later `DROP` of the former table counts, if it is not skipped.
 - The readers of an archive in files give each key's last row. So once a column is withheld, the values that live rows had in it are only in the earlier files.
-- If no rule has the former table, the next of its name goes on in its place in every archive, and replaces its rows of the same keys. Nothing tells such a rotation from an online schema change.
 
 ## Following the store
 
@@ -82,7 +82,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - Seen once, on starved cores: history seed 96136 broke `genuine` for a Kafka clear's delete. A restore of etcd had cut that clear short, and the run ended before the rescan that follows a restore, with no watermark since. So the delete was probably sound, but its key was not seen to come again.
 - A loss that takes only the marker of a Kafka sink's last transaction leaves its batch in place, and so passes. The next abort, as of a probe, could then take that batch with it.
-- A seek forward past `ADD PARTITION` or `CREATE TABLE` sends readers of DDL messages rows for which they have no place. The manual says that tables which come by a seek have no message.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
 - Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
 - Seen: a webhook with `batch-bytes=64KiB` fell behind at less than its receiver could take.
@@ -213,5 +212,3 @@ Following the caller's deadline was not built: the check waits for every runner,
 - Not tried: an ingest, a range delete or an unsafe recovery while a log is borrowed. No test has a reader leave a lender that is slow but alive.
 - Seen: after an upgrade, a topic with `partition=columns` stops at a rename or a run of gh-ost, since the table then counts as new. `readers=partitions` mended the rename.
 - Seen: an archive's moves leave empty `_archived_` indexes in OpenSearch.
-- By reading: a seek back over `ADD COLUMN` drops that column at a Kafka archive's readers, so a replay that is cut short may lose its values.
-- By reading: a rotation out of the rules, and then `--remove-table`, may overwrite an archive's kept rows.

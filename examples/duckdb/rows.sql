@@ -143,7 +143,7 @@ SET VARIABLE definition_paths = (
 CREATE OR REPLACE TEMP VIEW stored_definitions AS
 WITH lines AS (FROM query(if(getvariable('definition_paths') IS NULL, $$SELECT '' AS filename, NULL::JSON AS json LIMIT 0$$,
     $$FROM read_ndjson_objects(getvariable('definition_paths'), filename = true, hive_partitioning = false)$$)))
-SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, unnest(from_json(json, '{"id": "BIGINT", "database": "VARCHAR", "name": "VARCHAR", "physical_ids": ["BIGINT"], "reloaded": ["BIGINT"],
+SELECT regexp_extract(filename, 'part-[0-9]+/[0-9]+/[^/]+$') AS path, unnest(from_json(json, '{"id": "BIGINT", "departed": "BOOLEAN", "database": "VARCHAR", "name": "VARCHAR", "physical_ids": ["BIGINT"], "reloaded": ["BIGINT"],
     "columns": [{"id": "INTEGER", "name": "VARCHAR", "type": "VARCHAR", "default": "VARCHAR"}],
     "source": {"indexes": [{"primary": "BOOLEAN", "parts": [{"column": "VARCHAR"}]}]}}')) FROM lines;
 
@@ -166,14 +166,29 @@ FROM files f WHERE NOT EXISTS (
 -- An archive's file belongs to the last definition in which its table had the file's physical id.
 -- But if a later reload has given the table other columns, the file keeps those from before it.
 -- So it does its own, if a seek has gone back to before one of them.
+-- A rename takes along all the files that the former name has, and so does a departed table once another takes its name.
 -- With no key, nothing tells the rows that a reload has moved from their copies. So those are a table of their own.
 CREATE TEMP TABLE archived_tables AS
-WITH versions AS (
-    SELECT *, {ts: ts, columns: columns, primary_key: [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]]} AS shape,
+WITH RECURSIVE versions AS (
+    SELECT *, {epoch: epoch, ts: ts} AS version, {ts: ts, columns: columns, primary_key: [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]]} AS shape,
         lag(shape) OVER (PARTITION BY part, id ORDER BY sequence) AS former
     FROM stored_definitions JOIN archive_definition_files USING (path) WHERE name IS NOT NULL),
+departed AS (
+    SELECT id FROM stored_definitions JOIN archive_definition_files USING (path) WHERE name IS NULL GROUP BY id HAVING arg_max(coalesce(departed, false), (epoch, ts))),
+moves AS (
+    SELECT lag([database, name]) OVER own AS origin, lag(version) OVER own AS through, [database, name] AS target, version AS moved_at
+    FROM versions WHERE part = 0 WINDOW own AS (PARTITION BY id ORDER BY sequence) QUALIFY origin != target AND moved_at > through
+    UNION ALL
+    SELECT [v.database, v.name], v.version, [v.database, v.name[:36] || '_archived_' || v.id], min(taker.version)
+    FROM (FROM versions SEMI JOIN departed USING (id) QUALIFY row_number() OVER (PARTITION BY id ORDER BY version DESC) = 1) v
+    JOIN versions taker ON taker.database = v.database AND taker.name = v.name AND taker.version > v.version GROUP BY v.database, v.name, v.version, v.id),
 owners AS (SELECT *, unnest(physical_ids) AS physical_id FROM versions),
 last_owners AS (FROM owners QUALIFY row_number() OVER (PARTITION BY id, physical_id ORDER BY epoch DESC, ts DESC, sequence DESC) = 1),
+paths AS (
+    SELECT id, physical_id, [database, name] AS home, version AS since FROM last_owners
+    UNION ALL
+    SELECT id, physical_id, arg_min(target, through), arg_min(moved_at, through) FROM paths JOIN moves ON origin = home AND through >= since GROUP BY id, physical_id),
+homes AS (SELECT id, physical_id, arg_max(home, since) AS home FROM paths GROUP BY id, physical_id),
 reloads AS (SELECT *, unnest(reloaded) AS physical_id FROM versions),
 owned AS (
     SELECT f.*, o.id, o.shape AS own FROM table_files f ASOF JOIN owners o ON f.part = o.part AND f.physical_id = o.physical_id AND f.sequence >= o.sequence),
@@ -183,10 +198,10 @@ shaped AS (
         AND (r.part = f.part AND r.sequence > f.sequence OR r.part = 0 AND r.epoch > f.epoch)
     QUALIFY row_number() OVER (PARTITION BY f.path ORDER BY r.epoch, r.part != f.part, r.sequence) = 1),
 named AS (
-    SELECT database, name || if(shape.primary_key IS NULL AND EXISTS (
+    SELECT home[1] AS database, home[2] || if(shape.primary_key IS NULL AND EXISTS (
             FROM reloads r WHERE r.physical_id = o.physical_id AND NOT list_contains(r.physical_ids, r.physical_id) AND (r.epoch, r.ts) > (o.epoch, o.ts)
         ), '_archived', '') AS name, id, physical_id, epoch, ts, shape
-    FROM last_owners o)
+    FROM last_owners o JOIN homes USING (id, physical_id))
 SELECT database, name, id, read_by.columns AS columns, read_by.primary_key AS primary_key, max({epoch: epoch, ts: ts, is_last: kept_shape IS NULL AND read_by.ts = shape.ts}) AS version,
     list(DISTINCT physical_id) AS physical_ids, list(getvariable('place') || '/' || file) AS paths
 FROM (

@@ -24,6 +24,8 @@ from pyspark.sql.types import StructField, StructType
 
 Json = dict[str, Any]
 Name = tuple[str, str]
+# An epoch and a timestamp.
+Version = tuple[int, int]
 # The ids and types of a file's columns.
 Layout = tuple[tuple[int, str], ...]
 
@@ -54,7 +56,7 @@ class Definition:
     former: "Definition | None"
 
     @property
-    def version(self) -> tuple[int, int]:
+    def version(self) -> Version:
         return int(self.marker["epoch"]), int(self.marker["schema"]["ts"])
 
     @property
@@ -82,6 +84,8 @@ class Place:
         self.is_archive = any("archive" in m for m in self.markers)
         self.files: dict[str, list[File]] = defaultdict(list)
         self.definitions: list[Definition] = []
+        # Whether each table that is gone has only left the subscription, and when that was last said.
+        self.departed: dict[str, tuple[Version, bool]] = {}
         parts = self._follow_chains()
         self.tables = {name_of(t): t for tables in parts for t in tables.values() if "name" in t}
         # Some parts have come to a change of these tables, and others have not.
@@ -107,6 +111,9 @@ class Place:
                     latest[marker["part"], table["id"]] = definition
                     self.definitions.append(definition)
                     written_by.update(dict.fromkeys(table["physical_ids"], definition))
+                else:
+                    said = Definition(marker, table, None).version, table.get("departed", False)
+                    self.departed[table["id"]] = max(said, self.departed.get(table["id"], said))
             for file in (file for file in marker["files"] if not is_emptied(marker, file)):
                 physical_id = file["physical_id"]
                 self.files[physical_id].append(File(f"{self.path}/{file['path']}", physical_id, marker, written_by[physical_id]))
@@ -119,7 +126,26 @@ class Place:
             found["/".join(path.split("/")[-3:])].append(without_source(json.loads(line)))
         return found
 
-    def _group_archive(self) -> dict[Name, list[tuple[tuple[int, int], Json, list[File]]]]:
+    def _find_moves(self) -> dict[Name, list[tuple[Version, Version, Name]]]:
+        """Returns, for each name in order, up to which version its files move, when they do, and where.
+
+        A rename takes along all the files that the former name has, and so does a departed table once another takes its name.
+        """
+        moves: dict[Name, list[tuple[Version, Version, Name]]] = defaultdict(list)
+        last: dict[str, Definition] = {}
+        versions: dict[Name, list[Version]] = defaultdict(list)
+        for d in sorted(self.definitions, key=lambda d: d.version):
+            last[d.table["id"]] = d
+            versions[name_of(d.table)].append(d.version)
+            if d.marker["part"] == 0 and d.former and name_of(d.former.table) != name_of(d.table) and d.former.version < d.version:
+                moves[name_of(d.former.table)].append((d.former.version, d.version, name_of(d.table)))
+        for d in (last[number] for number, (_, departed) in self.departed.items() if departed and number in last):
+            database, name = name_of(d.table)
+            if taken := next((version for version in versions[database, name] if version > d.version), None):
+                moves[database, name].append((d.version, taken, (database, f"{name[:36]}_archived_{d.table['id']}")))
+        return {name: sorted(steps) for name, steps in moves.items()}
+
+    def _group_archive(self) -> dict[Name, list[tuple[Version, Json, list[File]]]]:
         """Returns each name's files by their version and the definition that they are read by, the newest first.
 
         A file belongs to the last definition in which its table had the file's physical id.
@@ -131,16 +157,19 @@ class Place:
             last.update({(d.table["id"], physical_id): d for physical_id in d.table["physical_ids"]})
             for physical_id in d.table.get("reloaded", []):
                 reloads[physical_id].append(d)
-        groups: dict[tuple[Name, tuple[int, int], bool, int], tuple[Json, list[File]]] = {}
+        moves = self._find_moves()
+        groups: dict[tuple[Name, Version, bool, int], tuple[Json, list[File]]] = {}
         for file in (file for files in self.files.values() for file in files):
             owner = last[file.definition.table["id"], file.physical_id]
-            database, name = name_of(owner.table)
+            (database, name), since = name_of(owner.table), owner.version
+            while move := next((move for move in moves.get((database, name), []) if move[0] >= since), None):
+                _, since, (database, name) = move
             moved = any(file.physical_id not in d.table["physical_ids"] and d.version > owner.version for d in reloads[file.physical_id])
             if moved and not owner.table["primary_key"]:
                 name += "_archived"
             table = read_by(file, owner, reloads[file.physical_id]).table
             groups.setdefault(((database, name), owner.version, table is owner.table, id(table)), (table, []))[1].append(file)
-        archived: dict[Name, list[tuple[tuple[int, int], Json, list[File]]]] = defaultdict(list)
+        archived: dict[Name, list[tuple[Version, Json, list[File]]]] = defaultdict(list)
         for key in sorted(groups, reverse=True):
             archived[key[0]].append((key[1], *groups[key]))
         return archived

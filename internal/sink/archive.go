@@ -18,6 +18,7 @@ import (
 //   - Nothing counts that ran while its table was not followed. A table that is added is sent from the position, which may be earlier.
 //   - The DROP of a table that a swap has displaced only ends that swap.
 //   - A table's kept rows lie under its former partitions too.
+//   - A new table goes on in the rows of the last of its name, unless that one has only left the rules.
 //
 // A webhook stores nothing, so the catalog has the notes. Each part stores those of a schema change before its writer
 // gets it, and a replay makes the same ones again. A mirror has a nil archivist.
@@ -70,6 +71,19 @@ func (a *archivist) mayPredateRules(ts uint64) bool {
 func (a *archivist) followed(database, table string, ts uint64) bool {
 	i := slices.IndexFunc(a.rules, func(r formerRules) bool { return ts < r.untilTS })
 	return i < 0 || a.rules[i].Matches(database, table)
+}
+
+func (a *archivist) departed() map[int64]bool {
+	if a == nil {
+		return nil
+	}
+	ids := map[int64]bool{}
+	for _, note := range a.notes.Tables {
+		if note.Departed {
+			ids[note.Id] = true
+		}
+	}
+	return ids
 }
 
 // judge leaves a schema change only the removals that count, and adds its FormerIDs. Its tables have their names at the source.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -188,7 +189,7 @@ func (p *pump) preface(batch *client.Batch) error {
 		err = p.flush()
 	}
 	if err == nil && batch.Tables != nil {
-		err = p.tables.list(p.epoch.Load(), batch.TablesTS, p.from, batch.Tables)
+		err = p.tables.list(p.epoch.Load(), p.from, destination.Schema{TS: batch.TablesTS, Listed: slices.Clone(batch.Tables), Departed: p.archivist.departed()})
 	}
 	for _, cleared := range batch.Clear {
 		if err == nil {
@@ -196,7 +197,7 @@ func (p *pump) preface(batch *client.Batch) error {
 		}
 	}
 	if err == nil && len(batch.TableChanges) > 0 {
-		changed.Changes = batch.TableChanges
+		changed.Changes, changed.Departed = batch.TableChanges, p.archivist.departed()
 		err = p.change(changed, passes)
 	}
 	return err

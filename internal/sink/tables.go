@@ -62,16 +62,16 @@ func (d *delivery) recordEpoch(epoch uint64) {
 	}
 }
 
-// list gives the writer every table as of ts, where a stream of some epoch begins at a position.
-func (t *tables) list(epoch, ts uint64, from []byte, all []*fairfeedv1.Table) error {
-	t.tracker.List(all, t.previousValues)
+// list gives the writer every table, where a stream of some epoch begins at a position.
+func (t *tables) list(epoch uint64, from []byte, s destination.Schema) error {
+	t.tracker.List(s.Listed, t.previousValues)
 	if err := t.barrier.awaitListing(epoch); err != nil {
 		return err
 	}
 	if err := t.scope.readStart(epoch, from); err != nil {
 		return err
 	}
-	return t.define(destination.Schema{TS: ts, Listed: append([]*fairfeedv1.Table{}, all...)})
+	return t.define(s)
 }
 
 func (t *tables) passes(changes []*fairfeedv1.TableChange) bool {

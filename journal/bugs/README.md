@@ -57,13 +57,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka
 
-- [In Kafka, the next table of a name replaces the rows that an archive has kept](rotated-table-overwrites-kept-records.md)
-- [Wider `--columns` doubles the rows of a table with no key, at readers of DDL messages](wider-columns-double-keyless-rows.md)
 - [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md) (partly fixed)
 
 ### PostgreSQL, files and their readers
 
-- [The readers of an archive hide a renamed table's earlier rows behind the next table of its name](rotation-hides-rows-of-former-ids.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 - [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
@@ -534,6 +531,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A `TRUNCATE` after a swap deleted the other table's kept row at readers of DDL messages](truncate-deletes-anothers-kept-row.md)
+- [After a seek forward, readers of DDL messages lacked tables and partitions](seek-leaves-readers-without-a-table.md)
+- [A seek back over `ADD COLUMN` dropped that column at a Kafka archive's readers](seek-back-drops-archived-column.md)
+- [A rotation out of the rules, or one that a seek skipped, overwrote an archive's rows](rotation-out-of-the-rules-overwrites-archive.md)
+- [Rows with no key that came again were doubled at readers of DDL messages](wider-columns-double-keyless-rows.md)
+- [In Kafka, the next table of a name replaced the rows that an archive had kept](rotated-table-overwrites-kept-records.md)
 - [Wider `--columns` left readers of DDL messages with NULL](wider-columns-leave-readers-nulls.md)
 - [A sink of events that had written no table left its copies unfilled](events-with-no-table-leave-copies-empty.md)
 - [An update of a hashed column could lose a row from a copy of all partitions](hashed-column-update-spans-partitions.md)
@@ -673,6 +676,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [The readers of an archive hid a renamed table's earlier rows behind the next table of its name](rotation-hides-rows-of-former-ids.md)
 - [The readers left out a table that one part had altered](table-vanishes-between-parts.md)
 - [Spark read an added column's default as NULL](spark-loses-added-default.md)
 - [The readers merged an archive's rows whose keys looked alike](archive-readers-merge-distinct-keys.md)

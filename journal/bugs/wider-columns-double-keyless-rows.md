@@ -1,11 +1,11 @@
-# Wider `--columns` doubles the rows of a table with no key, at readers of DDL messages
+# Rows with no key that came again were doubled at readers of DDL messages
 
-**Found by** the test of [the fix that causes it](wider-columns-leave-readers-nulls.md). Before that fix such a reader had each row once, with NULL in the new column.
+**Found by** the test of [the fix that caused its first case](wider-columns-leave-readers-nulls.md). An independent model-run test of the sinks found the case of `REORGANIZE PARTITION`.
 
-**How it shows.** With `ddl=true&readers=events`, `change --columns` adds a column to a table that has no key. A MySQL that runs the messages then has each earlier row twice.
+**How it showed.** With `ddl=true&readers=events`, wider `--columns` or a rescan gave a MySQL that ran the messages each row of a table with no key twice. In an archive, so did a rename or a reorganization. Without messages, an archive had reorganized rows under their old and new ids.
 
-**Cause.** The table's rows are sent again, and no message empties it first. A reader replaces the rows of other tables by their keys.
+**Cause.** Such readers get no deletes before a reload, and have no key by which to replace a row. The first try sent a `TRUNCATE` only for a table whose columns differed in the list. But new rules take effect at a later step of the stream, and the list has only the debt.
 
-**What would fix it.** A `TRUNCATE` message before that scan, as after a swap. One that the stream's first list would send never came, probably since the column arrives by a later step. That was not traced.
+**Fix.** A list that owes all the rows of a table with no key sends a `TRUNCATE`, once in each epoch. An archive's messages rename the table aside instead, at a DDL too, which then scans all of it. Without messages, the rows of the ids that went are [set aside](rotated-table-overwrites-kept-records.md).
 
-**Test.** The case `widened_keyless` of `tables.TestAReaderWhoRunsTheMessagesHasTheSourcesRows`, which is expected to fail.
+**Test.** The cases `widened_keyless`, `keyless_archive` and `reorganized_archive` of `tables.TestAReaderWhoRunsTheMessagesHasTheSourcesRows`, and `kafka.TestAnArchiveSetsAsideTheRowsWithNoKeyThatGetOtherIDs`.

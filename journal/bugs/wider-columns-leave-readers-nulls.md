@@ -7,7 +7,7 @@
 **Cause** New rules owed readers of events no rows, although no statement can fill such a column.
 
 **Fix** For readers who run the messages, a table that gains a column by new rules is sent again, unless the change has `--changes-only`.
-No message empties it first: one that the list would send never came, probably since the column arrives by a later step of the stream. So a reader must replace rows by the record's key, and a MySQL that runs the messages doubles those of a table with no key.
+No message empties it first: one that the list would send never came, probably since the column arrives by a later step of the stream. So a reader must replace rows by the record's key, and a MySQL that ran the messages [doubled those of a table with no key](wider-columns-double-keyless-rows.md).
 
 **Cost** That scan.
 

@@ -34,18 +34,20 @@ class ArchiveNotes(_message.Message):
         until_ts: int
         def __init__(self, until_ts: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
     class Table(_message.Message):
-        __slots__ = ["former_ids", "gone", "id", "left_names", "lost_names"]
+        __slots__ = ["departed", "former_ids", "gone", "id", "left_names", "lost_names"]
+        DEPARTED_FIELD_NUMBER: _ClassVar[int]
         FORMER_IDS_FIELD_NUMBER: _ClassVar[int]
         GONE_FIELD_NUMBER: _ClassVar[int]
         ID_FIELD_NUMBER: _ClassVar[int]
         LEFT_NAMES_FIELD_NUMBER: _ClassVar[int]
         LOST_NAMES_FIELD_NUMBER: _ClassVar[int]
+        departed: bool
         former_ids: _containers.RepeatedScalarFieldContainer[int]
         gone: bool
         id: int
         left_names: _containers.RepeatedScalarFieldContainer[int]
         lost_names: _containers.RepeatedScalarFieldContainer[int]
-        def __init__(self, id: _Optional[int] = ..., left_names: _Optional[_Iterable[int]] = ..., lost_names: _Optional[_Iterable[int]] = ..., former_ids: _Optional[_Iterable[int]] = ..., gone: bool = ...) -> None: ...
+        def __init__(self, id: _Optional[int] = ..., left_names: _Optional[_Iterable[int]] = ..., lost_names: _Optional[_Iterable[int]] = ..., former_ids: _Optional[_Iterable[int]] = ..., gone: bool = ..., departed: bool = ...) -> None: ...
     FORGOTTEN_ID_FIELD_NUMBER: _ClassVar[int]
     FORMER_RULES_FIELD_NUMBER: _ClassVar[int]
     TABLES_FIELD_NUMBER: _ClassVar[int]
@@ -1361,7 +1363,7 @@ class Table(_message.Message):
     def __init__(self, id: _Optional[int] = ..., database: _Optional[str] = ..., name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., virtual_columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., indexes: _Optional[_Iterable[_Union[Index, _Mapping]]] = ..., handle: _Optional[_Union[Table.Handle, str]] = ..., partitioning: _Optional[_Union[Partitioning, _Mapping]] = ..., charset: _Optional[str] = ..., collation: _Optional[str] = ..., comment: _Optional[str] = ...) -> None: ...
 
 class TableChange(_message.Message):
-    __slots__ = ["after", "before", "converted", "dropped_columns", "emptied", "emptied_partitions", "old_rows", "overwritten", "removal", "replaced", "snapshot"]
+    __slots__ = ["after", "before", "converted", "dropped_columns", "emptied", "emptied_partitions", "old_rows", "online_change", "overwritten", "removal", "replaced", "snapshot"]
     class Removal(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class ConvertedEntry(_message.Message):
@@ -1379,6 +1381,7 @@ class TableChange(_message.Message):
     EMPTIED_FIELD_NUMBER: _ClassVar[int]
     EMPTIED_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     OLD_ROWS_FIELD_NUMBER: _ClassVar[int]
+    ONLINE_CHANGE_FIELD_NUMBER: _ClassVar[int]
     OVERWRITTEN_FIELD_NUMBER: _ClassVar[int]
     REMOVAL_FIELD_NUMBER: _ClassVar[int]
     REMOVAL_UNSPECIFIED: TableChange.Removal
@@ -1392,11 +1395,12 @@ class TableChange(_message.Message):
     emptied: bool
     emptied_partitions: _containers.RepeatedScalarFieldContainer[int]
     old_rows: bool
+    online_change: bool
     overwritten: bool
     removal: TableChange.Removal
     replaced: bool
     snapshot: bool
-    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ..., converted: _Optional[_Mapping[int, int]] = ..., dropped_columns: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, before: _Optional[_Union[Table, _Mapping]] = ..., after: _Optional[_Union[Table, _Mapping]] = ..., emptied: bool = ..., emptied_partitions: _Optional[_Iterable[int]] = ..., snapshot: bool = ..., overwritten: bool = ..., replaced: bool = ..., old_rows: bool = ..., removal: _Optional[_Union[TableChange.Removal, str]] = ..., converted: _Optional[_Mapping[int, int]] = ..., dropped_columns: _Optional[_Iterable[int]] = ..., online_change: bool = ...) -> None: ...
 
 class Tables(_message.Message):
     __slots__ = ["more", "tables"]

@@ -29,6 +29,8 @@ func StartRegistry(t testing.TB, password string) *Registry {
 	r, mux := &Registry{subjects: map[string][]int{}}, http.NewServeMux()
 	mux.HandleFunc("GET /schemas/types", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `["AVRO"]`) })
 	mux.HandleFunc("POST /subjects/{subject}/versions", r.register)
+	mux.HandleFunc("GET /subjects/{subject}/versions", r.find)
+	mux.HandleFunc("GET /subjects/{subject}/versions/{version}", r.find)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if user, given, _ := request.BasicAuth(); password != "" && (user != "feed" || given != password) {
 			refuse(w, http.StatusUnauthorized, "Unauthorized")
@@ -75,6 +77,24 @@ func (r *Registry) register(w http.ResponseWriter, request *http.Request) {
 		r.subjects[subject] = append(versions, id)
 	}
 	fmt.Fprintf(w, `{"id":%d}`, id)
+}
+
+// find answers with one of a subject's versions, or else with their numbers.
+func (r *Registry) find(w http.ResponseWriter, request *http.Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var numbers []int
+	for i, id := range r.subjects[request.PathValue("subject")] {
+		if numbers = append(numbers, i+1); request.PathValue("version") == fmt.Sprint(i+1) {
+			_ = json.NewEncoder(w).Encode(map[string]any{"version": i + 1, "id": id, "schema": r.schemas[id-1]})
+			return
+		}
+	}
+	if numbers == nil || request.PathValue("version") != "" {
+		refuse(w, http.StatusNotFound, "Not found")
+		return
+	}
+	_ = json.NewEncoder(w).Encode(numbers)
 }
 
 // AllowAnySchema sets the compatibility to NONE.

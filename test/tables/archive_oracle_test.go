@@ -1,15 +1,12 @@
 package tables
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 )
 
 // The oracle of an archive that skips only deletes. Whenever it shows a watermark:
@@ -165,18 +162,35 @@ func (r *trial) playRotations() {
 	if !p.adopts() { // A replica's renames are the same as a mirror's.
 		p.failEachCall()
 	}
-	earlier := len(r.wrong)
 	p.step("RENAME TABLE a TO rotated; CREATE TABLE a LIKE b; INSERT a (id, n) VALUES (501, 1); RENAME TABLE p TO p_2026")
-	if p.isKafka() {
-		var lost error
-		if len(r.wrong) > earlier {
-			lost, r.wrong = errors.New(r.wrong[earlier]), r.wrong[:earlier]
-		}
-		testtool.KnownIssue(r.t, "rotated-table-overwrites-kept-records", lost)
-		return
-	}
 	delete(p.byTable, "p")
 	p.step("RENAME TABLE rotated TO aside, b TO rotated, aside TO b; INSERT b (id, n) VALUES (502, 1); INSERT rotated (id, n) VALUES (501, 1); DROP TABLE p_2026")
+}
+
+// playDepartures rotates tables to names that no rule has.
+func (r *trial) playDepartures() {
+	p := r.beginPurges()
+	p.run("CREATE DATABASE " + p.database + "_out")
+	out := strings.NewReplacer("out.", p.database+"_out.").Replace
+	p.purge("a", "b", "p")
+	p.step(out("CREATE TABLE out.next LIKE a; RENAME TABLE a TO out.a, out.next TO a; INSERT a (id, n) VALUES (501, 1)"))
+
+	p.run(out("RENAME TABLE b TO out.b; CREATE TABLE b LIKE out.b; INSERT b (id, n) VALUES (502, 1)"))
+	await(p.t, "the stream stops", func() bool { return strings.Contains(p.describe().String(), p.database+"_out") })
+	p.ask("change", out("--force --remove-table out.b"))
+	p.judge("a rename out of the rules")
+
+	if strings.HasPrefix(p.uri, "http:") { // Its receiver is told of no DDL that a seek skips.
+		return
+	}
+	p.purge("b")
+	p.judge("a delete")
+	p.pause()
+	p.run(out("CREATE TABLE out.next LIKE p; RENAME TABLE p TO out.p, out.next TO p; INSERT p VALUES (503, 1)"))
+	p.run("ALTER TABLE b PARTITION BY HASH (id) PARTITIONS 2; RENAME TABLE b TO rotated; CREATE TABLE b LIKE a; INSERT b (id, n) VALUES (504, 1)")
+	p.ask("seek", "--force --to now --snapshot")
+	p.ask("resume", "")
+	p.judge("a seek over a rotation")
 }
 
 // playWithholding has the rules leave out the tracers' column.

@@ -13,7 +13,7 @@ import (
 
 // archiveFlags returns those of the chapters in which the copy is an archive. In the first it has other names, and keeps the last state of every row.
 func (r *trial) archiveFlags() string {
-	if !slices.Contains([]string{"archives", "purges", "swaps", "rotations", "withholding"}, r.chapter) {
+	if !slices.Contains([]string{"archives", "purges", "swaps", "rotations", "departures", "withholding"}, r.chapter) {
 		return ""
 	}
 	if !must(sink.Parse(r.uri)).Traits().Archives {

@@ -254,7 +254,7 @@ func kafkaTopics(t *testing.T) func(*trial) sinkTarget {
 	shared := startBrokers(t)
 	return func(r *trial) sinkTarget {
 		b := shared
-		if r.chapter == "crashes" {
+		if r.chapter == "crashes" || r.chapter == "rotations" {
 			b = startFakeBrokers(r.t)
 			b.fake.Control(func(request kmsg.Request) (kmsg.Response, error, bool) {
 				b.fake.KeepControl()

@@ -69,7 +69,7 @@ var chapters = map[string]func(*trial){
 	"ddls": (*trial).playDDLs, "reloads": (*trial).playReloads, "seeks": (*trial).playSeeks, "imports": (*trial).playImports,
 	"crashes": (*trial).playCrashes, "late": (*trial).playLateWriters, "refusals": (*trial).playRefusals, "restores": (*trial).playRestores,
 	"archives": (*trial).playArchives, "purges": (*trial).playPurges, "crowds": (*trial).playCrowds,
-	"swaps": (*trial).playSwaps, "rotations": (*trial).playRotations, "withholding": (*trial).playWithholding,
+	"swaps": (*trial).playSwaps, "rotations": (*trial).playRotations, "departures": (*trial).playDepartures, "withholding": (*trial).playWithholding,
 }
 
 func TestEverySinkConforms(t *testing.T) {

@@ -34,7 +34,8 @@ type messageReader struct {
 	client *kgo.Client
 	ran    map[string]bool
 	// kinds counts the messages by their types.
-	kinds map[string]int
+	kinds    map[string]int
+	afterDDL func()
 }
 
 // newMessageReader creates a subscription of a new database, which always has a table so that its topic gets watermarks.
@@ -74,7 +75,9 @@ func (r *messageReader) follow(k topics) {
 			case m.SQL != "" && !r.ran[string(record.Key)]:
 				r.t.Log("  ", m.SQL)
 				r.ran[string(record.Key)] = true
-				r.run(m.SQL)
+				if r.run(m.SQL); r.afterDDL != nil {
+					r.afterDDL()
+				}
 			case m.Type == "INSERT":
 				r.run(m.insert())
 			case m.Type == "UPDATE":
@@ -90,6 +93,15 @@ func (r *messageReader) mustEqual(k topics) {
 	r.t.Helper()
 	r.follow(k)
 	compareLines(r.t, "the reader", r.canalRows(), r.source.canalRows())
+}
+
+func (r *messageReader) allRows() (all []string) {
+	for _, table := range r.query("SHOW TABLES") {
+		for _, cells := range r.query("SELECT * FROM " + table[0]) {
+			all = append(all, strings.Join(cells, ":"))
+		}
+	}
+	return slices.Sorted(slices.Values(all))
 }
 
 func (m canalMessage) insert() string {
@@ -220,12 +232,62 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		r.source.run("CREATE TABLE t (id INT, a INT); INSERT t VALUES (1, 10)")
 		r.follow(k)
 		k.expect(t, "fairfeed subscription change widened_keyless --force --columns 'widened_keyless.t: id, a'")
+		r.mustEqual(k)
+		k.expect(t, "fairfeed subscription change widened_keyless --force --rescan-table widened_keyless.t")
+		r.mustEqual(k)
+	})
+	play("keyless_archive", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete")
+		r.source.run("CREATE TABLE t (a INT); INSERT t VALUES (1), (2); DELETE FROM t WHERE a = 1; RENAME TABLE t TO u")
 		r.follow(k)
-		var wrong error
-		if got := fmt.Sprint(r.query("SELECT * FROM t")); got != "[[1 10]]" {
-			wrong = fmt.Errorf("the reader has %s", got)
+		k.expect(t, "fairfeed subscription change keyless_archive --force --rescan-table keyless_archive.u")
+		r.follow(k)
+		if got := fmt.Sprint(r.query("SELECT * FROM u")); got != "[[2]]" || !slices.Contains(r.allRows(), "1") {
+			t.Errorf("the reader has %s, and in all %s", got, r.allRows())
 		}
-		testtool.KnownIssue(t, "wider-columns-double-keyless-rows", wrong)
+	})
+	play("reorganized_archive", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete")
+		r.source.run(`CREATE TABLE t (a INT) PARTITION BY LIST (a) (PARTITION p VALUES IN (1), PARTITION q VALUES IN (2, 3)); INSERT t VALUES (1), (2);
+			ALTER TABLE t REORGANIZE PARTITION q INTO (PARTITION q VALUES IN (2), PARTITION s VALUES IN (3))`)
+		if r.follow(k); fmt.Sprint(r.query("SELECT * FROM t ORDER BY a")) != "[[1] [2]]" {
+			t.Errorf("the reader has %v", r.query("SELECT * FROM t"))
+		}
+	})
+	for _, readers := range []string{"copies", "events"} {
+		play("skipped_"+readers, func(t *testing.T, name string) {
+			r := k.newMessageReader(t, target, name, "readers="+readers)
+			r.source.run("CREATE TABLE p (id INT PRIMARY KEY) PARTITION BY RANGE (id) (PARTITION x VALUES LESS THAN (9)); CREATE TABLE q (id INT PRIMARY KEY)")
+			r.follow(k)
+			k.expect(t, "fairfeed subscription pause "+name)
+			r.source.run(`ALTER TABLE p ADD PARTITION (PARTITION y VALUES LESS THAN (99)); CREATE TABLE t (id INT PRIMARY KEY); INSERT p VALUES (10); INSERT t VALUES (1);
+				ALTER TABLE q PARTITION BY HASH (id) PARTITIONS 2; INSERT q VALUES (1), (2)`)
+			r.source.landed()
+			k.expect(t, "fairfeed subscription seek "+name+" --force --to now --snapshot")
+			k.expect(t, "fairfeed subscription resume "+name)
+			r.mustEqual(k)
+			r.source.run("ALTER TABLE q TRUNCATE PARTITION p0")
+			r.mustEqual(k)
+		})
+	}
+	play("rotated_archive", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete --renames=drop --table='-rotated_archive.out*'")
+		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT t VALUES (1, 10); DELETE FROM t; RENAME TABLE t TO u;
+			CREATE TABLE t LIKE u; INSERT t VALUES (1, 20); RENAME TABLE t TO outside; CREATE TABLE t LIKE u; INSERT t VALUES (1, 30)`)
+		r.follow(k)
+		compareLines(t, "the reader", r.allRows(), []string{"1:10", "1:20", "1:30"})
+		keys := map[string]bool{}
+		for _, record := range k.records(t, name+".all") {
+			if strings.Contains(record.Payload, `"type":"INSERT"`) {
+				keys[record.Key] = true
+			}
+		}
+		if len(keys) != 3 {
+			t.Errorf("compaction would leave only %v", keys)
+		}
+		r.source.run("DROP TABLE u")
+		r.follow(k)
+		compareLines(t, "the reader", r.allRows(), []string{"1:20", "1:30"})
 	})
 	play("rewound_archive", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "", "--skip delete,truncate,drop")
@@ -237,6 +299,26 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		r.source.run("INSERT t VALUES (4, 40, 41)")
 		r.follow(k)
 		if got := fmt.Sprint(r.query("SELECT id, b, IFNULL(c, 0) FROM u UNION ALL SELECT * FROM t")); got != "[[1 10 0] [2 20 0] [3 30 31] [4 40 41]]" {
+			t.Errorf("the reader has %s", got)
+		}
+	})
+	play("rewound_columns", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete")
+		r.run("SET sql_mode = 'STRICT_ALL_TABLES'")
+		r.source.run("CREATE TABLE t (id INT PRIMARY KEY, a INT); INSERT t VALUES (1, 10)")
+		before := r.source.landed()
+		r.source.run(`INSERT t VALUES (2, 20); ALTER TABLE t RENAME COLUMN a TO b; ALTER TABLE t ADD a INT NOT NULL; ALTER TABLE t ADD c INT DEFAULT 7;
+			INSERT t VALUES (3, 30, 31, 32); DELETE FROM t WHERE id = 3`)
+		r.follow(k)
+		k.expect(t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d", name, before))
+		r.afterDDL = func() { // A replay may be cut short at any of them.
+			if got := r.query("SELECT * FROM t WHERE id = 3"); !slices.Contains(got[0], "31") || !slices.Contains(got[0], "32") {
+				t.Errorf("the kept row is %v", got)
+			}
+		}
+		r.source.run("INSERT anchor VALUES (1)")
+		r.follow(k)
+		if got := fmt.Sprint(r.query("SELECT id, b, a, c FROM t")); got != "[[1 10 0 7] [2 20 0 7] [3 30 31 32]]" {
 			t.Errorf("the reader has %s", got)
 		}
 	})
@@ -294,14 +376,7 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		})
 		k.expect(t, "fairfeed subscription change kept_values --force --columns 'kept_values.w: *, !secret*, !secret_n'")
 		r.follow(k)
-		var got []string
-		for _, table := range r.query("SHOW TABLES") {
-			for _, cells := range r.query("SELECT * FROM " + table[0]) {
-				got = append(got, strings.Join(cells, ":"))
-			}
-		}
-		slices.Sort(got)
-		compareLines(t, "the reader", got, []string{"1:10:11", "2:20:21", "3:30:" + null, "4:40", "5:50", "6:60:61", "7:70", "8", "8:80"})
+		compareLines(t, "the reader", r.allRows(), []string{"1:10:11", "2:20:21", "3:30:" + null, "4:40", "5:50", "6:60:61", "7:70", "8", "8:80"})
 	})
 	check(t, playing.Wait())
 }

@@ -6796,8 +6796,10 @@ type TableChange struct {
 	Converted map[int64]int64 `protobuf:"bytes,10,rep,name=converted,proto3" json:"converted,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The ids of the columns whose values a DROP COLUMN has destroyed. Any other that after lacks is converted or withheld.
 	DroppedColumns []int64 `protobuf:"varint,11,rep,packed,name=dropped_columns,json=droppedColumns,proto3" json:"dropped_columns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By its names, it is a step of gh-ost or pt-online-schema-change. So the table that takes the original's name has the same rows.
+	OnlineChange  bool `protobuf:"varint,12,opt,name=online_change,json=onlineChange,proto3" json:"online_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableChange) Reset() {
@@ -6905,6 +6907,13 @@ func (x *TableChange) GetDroppedColumns() []int64 {
 		return x.DroppedColumns
 	}
 	return nil
+}
+
+func (x *TableChange) GetOnlineChange() bool {
+	if x != nil {
+		return x.OnlineChange
+	}
+	return false
 }
 
 // The definition of one of TiDB's tables, with only what SQL can see.
@@ -8458,8 +8467,10 @@ type ArchiveNotes_Table struct {
 	LostNames []uint64 `protobuf:"fixed64,3,rep,packed,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
 	// The physical ids from which a repartitioning has moved its rows.
 	FormerIds []int64 `protobuf:"varint,4,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
-	// The source no longer has the id. Only a replay needs the note.
-	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	// The stream no longer has the id.
+	Gone bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	// It has left the stream with its rows, which the next table of its name must not replace.
+	Departed      bool `protobuf:"varint,6,opt,name=departed,proto3" json:"departed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8525,6 +8536,13 @@ func (x *ArchiveNotes_Table) GetFormerIds() []int64 {
 func (x *ArchiveNotes_Table) GetGone() bool {
 	if x != nil {
 		return x.Gone
+	}
+	return false
+}
+
+func (x *ArchiveNotes_Table) GetDeparted() bool {
+	if x != nil {
+		return x.Departed
 	}
 	return false
 }
@@ -9264,14 +9282,14 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"unseenRows\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
-	"\x11_created_priority\"\xf5\x02\n" +
+	"\x11_created_priority\"\x91\x03\n" +
 	"\fArchiveNotes\x12B\n" +
 	"\fformer_rules\x18\x01 \x03(\v2\x1f.fairfeed.v1.ArchiveNotes.RulesR\vformerRules\x127\n" +
 	"\x06tables\x18\x02 \x03(\v2\x1f.fairfeed.v1.ArchiveNotes.TableR\x06tables\x12!\n" +
 	"\fforgotten_id\x18\x03 \x01(\x03R\vforgottenId\x1a:\n" +
 	"\x05Rules\x12\x19\n" +
 	"\buntil_ts\x18\x01 \x01(\x04R\auntilTs\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\tR\x06tables\x1a\x88\x01\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x1a\xa4\x01\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1d\n" +
 	"\n" +
@@ -9280,7 +9298,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"lost_names\x18\x03 \x03(\x06R\tlostNames\x12\x1d\n" +
 	"\n" +
 	"former_ids\x18\x04 \x03(\x03R\tformerIds\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"o\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\x12\x1a\n" +
+	"\bdeparted\x18\x06 \x01(\bR\bdeparted\"o\n" +
 	"\fSinkReceipts\x12.\n" +
 	"\x05parts\x18\x01 \x03(\v2\x18.fairfeed.v1.SinkReceiptR\x05parts\x12\x19\n" +
 	"\bmoved_at\x18\x02 \x01(\x04R\amovedAt\x12\x14\n" +
@@ -9469,7 +9488,7 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\fSchemaChange\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x06R\x02ts\x120\n" +
 	"\x06tables\x18\x02 \x03(\v2\x18.fairfeed.v1.TableChangeR\x06tables\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xc7\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xec\x04\n" +
 	"\vTableChange\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.fairfeed.v1.TableR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.fairfeed.v1.TableR\x05after\x12\x18\n" +
@@ -9482,7 +9501,8 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"\aremoval\x18\t \x01(\x0e2 .fairfeed.v1.TableChange.RemovalR\aremoval\x12E\n" +
 	"\tconverted\x18\n" +
 	" \x03(\v2'.fairfeed.v1.TableChange.ConvertedEntryR\tconverted\x12'\n" +
-	"\x0fdropped_columns\x18\v \x03(\x03R\x0edroppedColumns\x1a<\n" +
+	"\x0fdropped_columns\x18\v \x03(\x03R\x0edroppedColumns\x12#\n" +
+	"\ronline_change\x18\f \x01(\bR\fonlineChange\x1a<\n" +
 	"\x0eConvertedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\":\n" +

@@ -36,6 +36,9 @@ type Schema struct {
 	Changes []*fairfeedv1.TableChange
 	// FormerIDs has, by the id of a table that Changes empty, the partitions that it no longer had, and of which an archive has kept rows. Those go too.
 	FormerIDs map[int64][]int64
+	// Departed has, for an archive, the ids of the tables that have left the stream with their rows, up to and with Changes.
+	// No other table may write over those rows.
+	Departed map[int64]bool
 	// Decoder reads the changes until the next Schema. Any goroutine may use it.
 	Decoder *row.Tables
 	// Before is the checkpoint just below a schema change, which covers all that has been written. It is zero before the stream's first.

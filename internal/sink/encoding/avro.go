@@ -150,6 +150,10 @@ func (f *avroField) append(dst []byte, v *row.Value) []byte {
 
 func (avro) AppendDeleteOf(_, _ []byte, _ uint64, _ int64) (_ []byte, ok bool) { return nil, true }
 
+func (avro) Move(key, value []byte, _, _ *fairfeedv1.Table, _ uint64, _ int64) (_, _ []byte, ok bool) {
+	return key, value, min(len(key), len(value)) >= avroHeadBytes
+}
+
 func (avro) Watermark(ts uint64, _ int64) (key, value []byte) {
 	return []byte{avroWatermark}, binary.BigEndian.AppendUint64([]byte{avroWatermark}, ts)
 }

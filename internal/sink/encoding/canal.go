@@ -66,7 +66,7 @@ func (c canal) Unwrapped() Protocol     { return c }
 
 func (c canal) Table(table *fairfeedv1.Table) Table {
 	t := &canalTable{canal: c, members: members(table.Columns), rowKey: rowKey{zone: c.zone, columns: table.Columns, keyColumns: schema.KeyColumns(table)}}
-	names := fmt.Sprintf(`"database":%s,"table":%s`, quoted(table.Database), quoted(table.Name))
+	names := canalNames(table)
 	t.keyOpening, t.opening = fmt.Sprintf(`{%s,"key":`, names), fmt.Sprintf(`{"id":0,%s,"pkNames":%s`, names, marshal(primaryKey(table)))
 
 	types := []byte(`,"sql":"","sqlType":`)
@@ -86,6 +86,10 @@ func (c canal) Table(table *fairfeedv1.Table) Table {
 	}
 	t.types = string(endObject(types, start))
 	return t
+}
+
+func canalNames(table *fairfeedv1.Table) string {
+	return fmt.Sprintf(`"database":%s,"table":%s`, quoted(table.Database), quoted(table.Name))
 }
 
 func mysqlType(c *fairfeedv1.Column) string {
@@ -182,10 +186,21 @@ func (c canal) appendEnd(dst []byte, commitTS uint64) []byte {
 }
 
 func (c canal) AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool) {
+	return c.appendAs("DELETE", dst, value, commitTS, nowMillis)
+}
+
+func (c canal) Move(key, value []byte, from, to *fairfeedv1.Table, commitTS uint64, nowMillis int64) (_, _ []byte, ok bool) {
+	former, next := []byte(canalNames(from)), []byte(canalNames(to))
+	value, ok = c.appendAs("INSERT", nil, value, commitTS, nowMillis)
+	return bytes.Replace(key, former, next, 1), bytes.Replace(value, former, next, 1), ok
+}
+
+// appendAs appends another operation on the row that an insert or an update has left.
+func (c canal) appendAs(op string, dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool) {
 	var pieces [4][]byte
 	rest, ok := cutAt(pieces[:], value, canalOpMark, `,"sql":`, `},"old":`, `,"data":[`)
 	opening, types, data := pieces[0], pieces[2], rest[:bytes.LastIndexByte(rest, ']')+1]
-	dst = appendCanalOp(append(dst, opening...), "DELETE", commitTS, nowMillis)
+	dst = appendCanalOp(append(dst, opening...), op, commitTS, nowMillis)
 	dst = append(append(append(dst, `,"sql":`...), types...), `},"old":null,"data":[`...)
 	return c.appendEnd(append(dst, data...), commitTS), ok
 }

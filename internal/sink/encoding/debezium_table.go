@@ -1,6 +1,7 @@
 package encoding
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -77,13 +78,19 @@ func (d debezium) Table(table *fairfeedv1.Table) Table {
 	if keyFields == nil {
 		keyFields = []connectSchema{required("_tidb_rowid", "int64"), required("_tidb_tid", "int64")}
 	}
-	name := d.cluster + "." + namePart(table.Database) + "." + namePart(table.Name)
+	name := d.nameOf(table)
 	t.keyOpening = d.opening(connectSchema{Type: "struct", Name: name + ".Key", Fields: keyFields})
 	t.opening = d.opening(envelopeSchema(name, record("before", name+".Value", fields...), record("after", name+".Value", fields...)))
 	if !d.schemas {
-		t.keyTable = `,"__dbz__physicalTableIdentifier":` + quoted(name)
+		t.keyTable = keyTableMark + quoted(name)
 	}
 	return t
+}
+
+const keyTableMark = `,"__dbz__physicalTableIdentifier":`
+
+func (d debezium) nameOf(table *fairfeedv1.Table) string {
+	return d.cluster + "." + namePart(table.Database) + "." + namePart(table.Name)
 }
 
 // keyField calls no DECIMAL a double, whatever the mode, since Kafka Connect would round two keys to one.
@@ -208,6 +215,25 @@ func (d debezium) AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis i
 	dst = append(append(append(dst, opening...), `{"before":{`...), after...)
 	dst = append(append(dst, `,"after":null,"source":{`...), source...)
 	return d.appendEnd(dst, 'd', false, commitTS, nowMillis), ok
+}
+
+func (d debezium) Move(key, value []byte, from, to *fairfeedv1.Table, commitTS uint64, nowMillis int64) (_, _ []byte, ok bool) {
+	var pieces [3][]byte
+	_, ok = cutAt(pieces[:], value, `{"before":`, `,"after":{`, `,"source":{`)
+	opening, after := pieces[0], pieces[2]
+	rename := func(text []byte, suffix string, times int) []byte {
+		named := func(table *fairfeedv1.Table) []byte {
+			return append([]byte(`"name":`), marshal(d.nameOf(table)+suffix)...)
+		}
+		return bytes.Replace(text, named(from), named(to), times)
+	}
+	if d.schemas {
+		key, opening = rename(key, ".Key", 1), rename(rename(opening, ".Value", 2), ".Envelope", 1)
+	} else {
+		key = bytes.Replace(key, []byte(keyTableMark+quoted(d.nameOf(from))), []byte(keyTableMark+quoted(d.nameOf(to))), 1)
+	}
+	value = fmt.Appendf(nil, `%s{"before":null,"after":{%s,"source":{%s`, opening, after, d.source(to.Database, to.Name))
+	return key, d.appendEnd(value, 'c', true, commitTS, nowMillis), ok
 }
 
 func (d debezium) Watermark(ts uint64, nowMillis int64) (key, value []byte) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -98,17 +100,60 @@ func (r *Registry) Register(ctx context.Context, env destination.Environment, to
 		return key, err
 	}
 	err := r.call(env, func(client *sr.Client) (err error) {
-		subject := strings.ReplaceAll(topic, ".", "_")
-		if t.keyID, err = r.register(ctx, client, subject+"-key", t.keySchema); err == nil {
-			t.valueID, err = r.register(ctx, client, subject+"-value", t.valueSchema)
+		subject := subjectOf(topic)
+		if t.keyID, err = r.register(ctx, client, subject+"-key", t.keySchema.Name, marshal(t.keySchema)); err == nil {
+			t.valueID, err = r.register(ctx, client, subject+"-value", t.valueSchema.Name, marshal(t.valueSchema))
 		}
 		return err
 	})
 	return KeySchema{fmt.Sprintf("%.8x", sha256.Sum256(marshal(t.keySchema))), t.keyID}, err
 }
 
-func (r *Registry) register(ctx context.Context, client *sr.Client, subject string, schema avroRecord) (uint32, error) {
-	text := marshal(schema)
+func subjectOf(topic string) string { return strings.ReplaceAll(topic, ".", "_") }
+
+// SchemaIDs has the id under which a registry has each of some schemas with another name.
+type SchemaIDs map[uint32]uint32
+
+// Copy registers a topic's schemas for another topic, under a table's name. It keeps their order, by which they are compatible.
+func (r *Registry) Copy(ctx context.Context, env destination.Environment, from, to, table string) (SchemaIDs, error) {
+	if r == nil {
+		return nil, nil
+	}
+	ids := SchemaIDs{}
+	return ids, r.call(env, func(client *sr.Client) error {
+		for _, suffix := range []string{"-key", "-value"} {
+			versions, err := client.Schemas(ctx, subjectOf(from)+suffix)
+			if refusal, refused := errors.AsType[*sr.ResponseError](err); err != nil && (!refused || refusal.StatusCode != http.StatusNotFound) {
+				return err
+			}
+			for _, version := range versions {
+				var renamed struct {
+					avroRecord
+					Fields json.RawMessage `json:"fields"`
+				}
+				if err := json.Unmarshal([]byte(version.Schema.Schema), &renamed); err != nil {
+					return err
+				}
+				renamed.Name = avroName(table)
+				if ids[uint32(version.ID)], err = r.register(ctx, client, subjectOf(to)+suffix, renamed.Name, marshal(renamed)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// Apply returns a key or a value with its schema's copy, if that has one.
+func (ids SchemaIDs) Apply(message []byte) []byte {
+	if ids == nil {
+		return message
+	}
+	id := binary.BigEndian.Uint32(message[1:])
+	return append(binary.BigEndian.AppendUint32([]byte{avroRow}, cmp.Or(ids[id], id)), message[avroHeadBytes:]...)
+}
+
+func (r *Registry) register(ctx context.Context, client *sr.Client, subject, table string, text []byte) (uint32, error) {
 	name := registered{subject, sha256.Sum256(text)}
 	if id, known := r.ids[name]; known {
 		return id, nil
@@ -124,9 +169,9 @@ func (r *Registry) register(ctx context.Context, client *sr.Client, subject stri
 	switch refusal, refused := errors.AsType[*sr.ResponseError](err); {
 	case refused && refusal.StatusCode == http.StatusConflict:
 		return 0, destination.Permanentf("the schema of table %s is incompatible with the earlier ones of subject %s: %.1000s; "+
-			"once its readers can take it, lower that subject's compatibility, and resume the subscription", schema.Name, subject, refusal.Message)
+			"once its readers can take it, lower that subject's compatibility, and resume the subscription", table, subject, refusal.Message)
 	case refused && refusal.StatusCode == http.StatusUnprocessableEntity:
-		return 0, destination.Permanentf("it refuses the schema of table %s for subject %s: %.1000s", schema.Name, subject, refusal.Message)
+		return 0, destination.Permanentf("it refuses the schema of table %s for subject %s: %.1000s", table, subject, refusal.Message)
 	case err == nil:
 		r.ids[name] = uint32(id)
 	}

@@ -26,6 +26,9 @@ type Protocol interface {
 	Unwrapped() Protocol
 	// AppendDeleteOf appends the delete of the row that an insert or an update has left. It reports false if Table wrote no such value.
 	AppendDeleteOf(dst, value []byte, commitTS uint64, nowMillis int64) (_ []byte, ok bool)
+	// Move returns the insert, into a table of another name, of the row that a record has left. It reports false if Table wrote no such record.
+	// Avro's names are in a registry, so its records stay as they are.
+	Move(key, value []byte, from, to *fairfeedv1.Table, commitTS uint64, nowMillis int64) (movedKey, movedValue []byte, ok bool)
 	// OnlyKey returns a row's value with null for each column that its key lacks, for AppendDeleteOf. It returns nil if Table wrote no such record.
 	OnlyKey(key, value []byte) []byte
 	// Watermark returns the key and the value of TiCDC's message for one.

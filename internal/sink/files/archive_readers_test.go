@@ -1,7 +1,6 @@
 package files
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/sinkkind"
@@ -21,9 +19,10 @@ import (
 // history drives a writer as the pump does, and so flushes only for a DDL that does not pass.
 type history struct {
 	fixture
-	w       *tableWriter
-	tracker row.Tracker
-	ts      uint64
+	w        *tableWriter
+	tracker  row.Tracker
+	ts       uint64
+	departed map[int64]bool
 }
 
 func newHistory(t *testing.T, skips sinkkind.Skips, tables ...*fairfeedv1.Table) *history {
@@ -51,7 +50,7 @@ func (h *history) ddl(changes ...*fairfeedv1.TableChange) {
 	}
 	h.ts++
 	h.tracker.Change(changes)
-	must(h.T, h.w.Define(destination.Schema{TS: h.ts, Changes: changes, Decoder: h.tracker.Current()}))
+	must(h.T, h.w.Define(destination.Schema{TS: h.ts, Changes: changes, Decoder: h.tracker.Current(), Departed: h.departed}))
 }
 
 // expectFromBoth takes each table as all_rows.py prints it.
@@ -136,19 +135,28 @@ func TestReadersLoseNoRowOrValueOfAnArchive(t *testing.T) {
 
 func TestTheRowsOfATablesFormerIDOutlastTheNextTableOfItsName(t *testing.T) {
 	t.Parallel()
-	first, truncated := sinktest.Table(1, "log"), sinktest.Table(2, "log")
-	h := newHistory(t, sinkkind.Skips{Truncate: true}, first)
-	h.write(noted(1, 1, "kept"))
+	first, truncated, again := sinktest.Table(1, "log"), sinktest.Table(2, "log"), sinktest.Table(6, "rotated")
+	left, skipped := sinktest.Table(4, "out"), sinktest.Table(7, "skipped")
+	h := newHistory(t, sinkkind.Skips{Truncate: true}, first, left, skipped)
+	h.write(noted(1, 1, "kept"), noted(4, 1, "left"), noted(7, 1, "passed"))
+	h.flush()
 	h.ddl(truncation(first, truncated))
 	h.ddl(rename(truncated, "rotated"))
 	h.ddl(&fairfeedv1.TableChange{After: sinktest.Table(3, "log")})
-	h.write(noted(3, 1, "new"))
+	h.write(noted(3, 1, "new"), noted(2, 2, "later"))
+	h.ddl(truncation(rename(truncated, "rotated").After, again))
+	h.ddl(rename(again, "older"), rename(sinktest.Table(3, "log"), "rotated"))
+	h.departed = map[int64]bool{4: true}
+	h.ddl(&fairfeedv1.TableChange{Before: left, Emptied: true}, &fairfeedv1.TableChange{After: sinktest.Table(5, "out")})
+	h.write(noted(5, 1, "new"))
 	h.flush()
-	got, err := h.duckDB("FROM table_rows('shop', 'log'); FROM table_rows('shop', 'rotated')")
-	if must(t, err); !strings.Contains(got, "kept") {
-		err = fmt.Errorf("the two tables have only %q", got)
-	}
-	testtool.KnownIssue(t, "rotation-hides-rows-of-former-ids", err)
+
+	h.w.Begin(2)
+	listing := sinktest.Listing(sinktest.Table(6, "older"), sinktest.Table(3, "rotated"), sinktest.Table(5, "out"), sinktest.Table(8, "skipped"))
+	listing.TS, listing.Departed = h.ts+1, map[int64]bool{4: true, 7: true}
+	must(t, h.w.Define(listing))
+	h.write(noted(8, 1, "new"))
+	h.expectFromBoth("older=1|kept,2|later", "out=1|new", "out_archived_4=1|left", "rotated=1|new", "skipped=1|new", "skipped_archived_7=1|passed")
 }
 
 func TestReadersGiveAnAddedColumnsDefaultToTheRowsOfItsOwnMarker(t *testing.T) {

@@ -32,6 +32,7 @@ type markerSchema struct {
 type definition struct {
 	ID          int64           `json:"id,string"`
 	Dropped     bool            `json:"dropped,omitempty"`
+	Departed    bool            `json:"departed,omitempty"`
 	Database    string          `json:"database,omitempty"`
 	Name        string          `json:"name,omitempty"`
 	PhysicalIDs []string        `json:"physical_ids,omitempty"`
@@ -83,9 +84,15 @@ func definitions(steps []destination.Schema, reloaded map[int64]bool) iter.Seq[d
 			latest[table.Id] = table
 		}
 	}
+	departed := steps[len(steps)-1].Departed
+	for id := range steps[0].Departed {
+		if _, defined := latest[id]; !defined && steps[0].Listed != nil { // A seek may have skipped that.
+			latest[id] = nil
+		}
+	}
 	return func(yield func(definition) bool) {
 		for _, id := range slices.Sorted(maps.Keys(latest)) {
-			d := definition{ID: id, Dropped: true}
+			d := definition{ID: id, Dropped: true, Departed: departed[id]}
 			if latest[id] != nil {
 				d = define(latest[id])
 				for _, former := range schema.PhysicalIDs(earlier[id]) {

@@ -66,12 +66,14 @@ func newTableWriter(w *writer) *tableWriter {
 
 // Passes lets a marker have rows from before its schema, which readers apply first. So that must not take those rows away.
 // Readers know a DDL's clears by the timestamp of a schema that is not whole, so a marker has room for those of one.
-// They read an archive's kept files by the definitions before a removal or a reload, so a marker must not sum those up.
+// They read an archive's kept files by the definitions before a removal, a rename or a reload, so a marker must not sum those up.
 func (t *tableWriter) Passes(changes []*fairfeedv1.TableChange) bool {
 	mayClear := t.voidedTS == 0 && (t.defined == nil || t.defined[0].Listed == nil && !t.part.Skips.Any())
 	return !t.markersAreLimited() && len(t.reloaded) == 0 && !slices.ContainsFunc(changes, func(c *fairfeedv1.TableChange) bool {
 		emptied := schema.Emptied(c)
-		return c.Snapshot || len(emptied) > 0 && (!mayClear || t.hasRows(emptied)) || t.hasRows(schema.PhysicalIDs(c.Before)) && !t.suitsEarlierRows(c)
+		renamesKept := t.part.Skips.Any() && c.Before != nil && (c.Before.Database != c.After.GetDatabase() || c.Before.Name != c.After.GetName())
+		return c.Snapshot || renamesKept && t.defined != nil || len(emptied) > 0 && (!mayClear || t.hasRows(emptied)) ||
+			t.hasRows(schema.PhysicalIDs(c.Before)) && !t.suitsEarlierRows(c)
 	})
 }
 
@@ -112,7 +114,7 @@ func (t *tableWriter) Define(s destination.Schema) error {
 			t.noteReloaded(schema.Emptied(c))
 		}
 	}
-	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes})
+	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes, Departed: s.Departed})
 	all, voided := t.part.Voided(s)
 	if len(all) > 0 { // Readers look for that timestamp in every part.
 		t.voidedTS = s.TS

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,9 +24,10 @@ import (
 
 // told is a table as readers have it.
 type told struct {
-	// Table is a fairfeed.v1.Table without its partitions, or nil if a message has taken the name away. TS is where the stream was.
+	// Table is a fairfeed.v1.Table without its partitions, or nil if a message has taken the name away. TS and Epoch are where the stream was.
 	Table []byte `json:"table"`
 	TS    uint64 `json:"ts,string"`
+	Epoch uint64 `json:"epoch,omitempty,string"`
 	// AlteredTS is that of the last schema change which readers have had of it, or 0.
 	AlteredTS uint64 `json:"altered_ts,omitempty,string"`
 	// WidestTS is, for an archive, where the stream was when readers got its columns' types, if it has gone back since.
@@ -35,6 +37,25 @@ type told struct {
 	Round int  `json:"round,omitempty"`
 	// Partitioned is false for a table that has partitions only at the source, since readers keep rows that fit none.
 	Partitioned bool `json:"partitioned,omitempty"`
+	// Partitions is a digest of those, unless an earlier release told of them.
+	Partitions string `json:"partitions,omitempty"`
+}
+
+func digestPartitions(table *fairfeedv1.Table) string {
+	if table.Partitioning == nil {
+		return ""
+	}
+	partitioning := proto.CloneOf(table.Partitioning)
+	for _, partition := range partitioning.Partitions {
+		partition.Id = 0
+	}
+	encoded, _ := proto.Marshal(partitioning) // It has been received, so its text is valid.
+	return fmt.Sprintf("%.8x", sha256.Sum256(encoded))
+}
+
+// hasOtherPartitions reports whether readers must be told of a listed table's. An archive's readers may go without any.
+func (w *tableWriter) hasOtherPartitions(t *told, table *fairfeedv1.Table) bool {
+	return (t.Partitions != "" || !t.Partitioned && !w.part.Skips.Any()) && t.Partitions != digestPartitions(table)
 }
 
 func nameOf(table *fairfeedv1.Table) addressed.Name {
@@ -68,7 +89,7 @@ func (w *tableWriter) toldBefore(name addressed.Name, ts uint64) *fairfeedv1.Tab
 }
 
 // asReadersTakeThem returns changes as mysql.Statements takes them, or why no message can be right.
-func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all []*fairfeedv1.TableChange, _ error) {
+func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange, departed map[int64]bool) (all []*fairfeedv1.TableChange, _ error) {
 	if !w.ddl {
 		return nil, nil
 	}
@@ -79,6 +100,8 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 		}
 		// Copies have had a delete of each row that comes again.
 		reloaded := !w.eventsOnly && c.Snapshot && !c.Replaced && c.Before.GetId() == c.After.GetId() && c.Emptied
+		// With no key, readers could not tell the rows that come again from those that they keep.
+		comesAgain := c.Snapshot && (c.Emptied || c.Before == nil) && schema.KeyColumns(c.After) == nil
 		c = proto.CloneOf(c)
 		c.OldRows = kept || c.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED && (c.OldRows || reloaded)
 		for to, from := range c.Converted {
@@ -93,7 +116,8 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 			if c.Before == nil {
 				break
 			}
-			if matchColumns(c.Before, c.After); !hasColumnsOf(c.After, c.Before) {
+			isAnothers := c.Before.Id != c.After.Id && departed[c.Before.Id]
+			if matchColumns(c.Before, c.After); isAnothers || comesAgain || !hasColumnsOf(c.After, c.Before) {
 				all, c.Before = append(all, w.setAside(c.Before, w.tables.TS)), nil
 			} else {
 				if t := w.register.spreads[nameOf(c.After)].Told; t.Partitioned { // Its rows need not fit the new partitions.
@@ -102,7 +126,7 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange) (all 
 				c.After.Partitioning = nil
 			}
 		case c.After == nil:
-		case kept && c.Before.GetId() == c.After.Id && len(schema.Undropped(c)) > 0:
+		case kept && (comesAgain || c.Before.GetId() == c.After.Id && len(schema.Undropped(c)) > 0):
 			all, c.Before = append(all, w.setAside(c.Before, w.tables.TS)), nil
 		case merged && w.eventsOnly && !c.OldRows && len(c.EmptiedPartitions) > 0:
 			return nil, destination.Permanentf("readers keep the rows of a dropped partition of table %q.%q, so their table has no partitions, and no message "+
@@ -160,14 +184,17 @@ func (w *tableWriter) makeRoom(changes []*fairfeedv1.TableChange, ts uint64) (as
 	return asides
 }
 
-// announceList tells readers of the names and columns that differ from what they were told. A table that is new to them has no message.
-func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
-	differing, remade := w.findDiffering(listed)
+// announceList tells readers of the tables that differ from what they were told. They make those of the first list themselves.
+func (w *tableWriter) announceList(s destination.Schema) error {
+	differing, remade := w.findDiffering(s.Listed)
 	if len(differing) == 0 || len(w.lost) > 0 {
 		return nil
 	}
 	var changes []*fairfeedv1.TableChange
-	names := w.toldNames(differing)
+	names, isFirst := w.toldNames(differing), true
+	for _, held := range w.register.spreads {
+		isFirst = isFirst && held.Told == nil
+	}
 	for _, table := range differing {
 		name := names[table.Id]
 		switch t, before := w.register.spreads[name].Told, w.toldBefore(name, w.tables.TS+1); {
@@ -178,24 +205,36 @@ func (w *tableWriter) announceList(listed []*fairfeedv1.Table) error {
 				changes = append(changes, &fairfeedv1.TableChange{Before: before})
 			}
 		case t == nil || t.Table == nil && t.isBefore(w.tables.TS+1):
-			changes = append(changes, &fairfeedv1.TableChange{Before: table, After: table})
+			if changes = append(changes, &fairfeedv1.TableChange{After: table}); isFirst {
+				changes[len(changes)-1].Before = table
+			}
 		case before != nil: // Otherwise the stream is about to pass that schema change again.
 			sameTable := before.Id == table.Id
 			matchColumns(before, table)
 			// An archive gives up values only for a DROP COLUMN of their own table.
 			withheld := w.part.Scope().Changed.Overlaps(row.Range(schema.PhysicalIDs(table)[0]))
-			if w.part.Skips.Any() && (withheld || !sameTable) && !hasColumnsOf(table, before) {
+			comesAgain, isAnothers := w.sendsKeylessAgain(t, table), !sameTable && s.Departed[before.Id]
+			if w.part.Skips.Any() && (comesAgain || isAnothers || (withheld || !sameTable) && !hasColumnsOf(table, before)) {
 				changes = append(changes, w.setAside(before, w.notice.Epoch), &fairfeedv1.TableChange{After: table})
 				continue
 			}
-			if !w.register.spreads[name].Told.Partitioned {
+			repartitioned := w.hasOtherPartitions(t, table)
+			if w.part.Skips.Any() && (repartitioned || !t.Partitioned) { // The rows that an archive keeps need not fit other partitions.
 				table = unpartitioned(table)
 			}
-			before.Partitioning = table.Partitioning // The rows that readers have need not fit other partitions.
-			changes = append(changes, &fairfeedv1.TableChange{Before: before, After: table})
+			if before.Partitioning = table.Partitioning; repartitioned {
+				before.Partitioning = &fairfeedv1.Partitioning{Method: fairfeedv1.Partitioning_KEY}
+			}
+			changes = append(changes, &fairfeedv1.TableChange{Before: before, After: table, Emptied: comesAgain})
 		}
 	}
 	return w.announce(append(w.makeRoom(changes, w.tables.TS+1), changes...), true)
+}
+
+// sendsKeylessAgain reports whether all the rows of a listed table are to come with no deletes, and have no key by which to replace the readers'.
+func (w *tableWriter) sendsKeylessAgain(t *told, table *fairfeedv1.Table) bool {
+	return (w.eventsOnly || w.part.Skips.Any()) && t.Epoch != w.notice.Epoch && schema.KeyColumns(table) == nil &&
+		len(row.Ranges(schema.PhysicalIDs(table)).Subtract(w.part.Scope().Owed)) == 0
 }
 
 func hasColumnsOf(table, other *fairfeedv1.Table) bool {
@@ -215,33 +254,41 @@ func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, ofList bool) e
 	}
 	changes, local := slices.Clone(changes), make([]*fairfeedv1.TableChange, len(changes))
 	for i, c := range changes {
-		changes[i] = w.keepingWidest(c, ofList)
+		changes[i] = w.keepingLaterColumns(w.keepingWidest(c, ofList), ofList)
 		local[i] = proto.CloneOf(changes[i])
 		encoding.LocalizeDefaults(w.protocol, local[i].Before)
 		encoding.LocalizeDefaults(w.protocol, local[i].After)
 	}
-	if err := w.addDDLs(mysql.Statements(local), first); err != nil {
+	statements := mysql.Statements(local)
+	for i, ddl := range statements {
+		if ofList && ddl.Kind == encoding.Create { // Readers may have made a table that they knew was to come.
+			statements[i].SQL = strings.Replace(ddl.SQL, "CREATE TABLE", "CREATE TABLE IF NOT EXISTS", 1)
+		}
+	}
+	if err := w.addDDLs(statements, first); err != nil {
 		return err
 	}
 	tell := func(c *fairfeedv1.TableChange) *told {
-		t := &told{TS: w.tables.TS, AlteredTS: w.tables.TS, WidestTS: w.widestTS(c.Before), Round: w.round}
+		t := &told{TS: w.tables.TS, Epoch: w.notice.Epoch, AlteredTS: w.tables.TS, WidestTS: w.widestTS(c.Before), Round: w.round}
 		if former := w.register.spreads[nameOf(c.Before)].Told; ofList {
 			t.AlteredTS = min(cmp.Or(former, new(told)).AlteredTS, t.TS)
 		}
 		return t
 	}
-	next := map[addressed.Name]*told{}
+	next, left := map[addressed.Name]*told{}, map[addressed.Name]bool{}
 	for _, c := range changes {
-		next[nameOf(c.Before)] = tell(c)
+		next[nameOf(c.Before)], left[nameOf(c.Before)] = tell(c), c.After != nil && nameOf(c.After) != nameOf(c.Before)
 	}
 	for _, c := range changes {
 		if t := tell(c); c.After != nil {
-			t.Table, t.Partitioned, next[nameOf(c.After)] = encodeTold(c.After), c.After.Partitioning != nil, t
+			t.Table, t.Partitioned, t.Partitions, next[nameOf(c.After)] = encodeTold(c.After), c.After.Partitioning != nil, digestPartitions(c.After), t
 		}
 	}
 	for name, t := range next {
 		if s, known := w.register.spreads[name]; known {
-			s.Told = t
+			if s.Told = t; left[name] && w.part.Skips.Any() && !w.eventsOnly {
+				s.KeyMark = fmt.Sprint("#", w.tables.TS, "_", first+w.round)
+			}
 			w.putSpread(name, s)
 		}
 	}

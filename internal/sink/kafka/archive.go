@@ -12,7 +12,7 @@ import (
 func (w *tableWriter) findHeirs(changes []*fairfeedv1.TableChange) map[int64][]tableEntry {
 	heirs := map[int64][]tableEntry{}
 	for _, c := range changes {
-		if c.After == nil || !w.part.Keeps(c) || c.Removal != fairfeedv1.TableChange_REMOVAL_UNSPECIFIED {
+		if c.After == nil || !w.part.Keeps(c) || c.Removal != fairfeedv1.TableChange_REMOVAL_UNSPECIFIED || nameOf(c.Before) != nameOf(c.After) {
 			continue
 		}
 		heir := schema.PhysicalIDs(c.After)[0]

@@ -65,12 +65,12 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			return err
 		}
 		if s.Listed != nil {
-			if err := w.matchList(step, s.Listed); err != nil {
+			if err := w.matchList(step, s); err != nil {
 				return err
 			}
-			return w.announceList(s.Listed)
+			return w.announceList(s)
 		}
-		told, err := w.asReadersTakeThem(announced)
+		told, err := w.asReadersTakeThem(announced, s.Departed)
 		if err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			return err
 		}
 		heirs := w.findHeirs(s.Changes)
-		if err := w.vacate(w.tables.Vacated(step, w.register.tables), defined, slices.Concat(slices.Collect(maps.Values(s.FormerIDs))...)...); err != nil {
+		if err := w.vacate(s, w.tables.Vacated(step, w.register.tables), defined); err != nil {
 			return err
 		}
 		if err := w.emptyEventTopics(w.topicsOf(defined), nil); err != nil {
@@ -156,7 +156,7 @@ func (w *tableWriter) checkWritable(ids []int64) error {
 }
 
 // matchList makes the topics match the tables with which a stream begins, whatever has happened since the register was written.
-func (w *tableWriter) matchList(step addressed.Step, listed []*fairfeedv1.Table) error {
+func (w *tableWriter) matchList(step addressed.Step, s destination.Schema) error {
 	if err := w.checkSkips(); err != nil {
 		return err
 	}
@@ -172,7 +172,7 @@ func (w *tableWriter) matchList(step addressed.Step, listed []*fairfeedv1.Table)
 	if err := w.noteRewind(); err != nil {
 		return err
 	}
-	ids, vacated, remade := step.Defined, w.tables.Vacated(step, w.register.tables), w.remadeIDs(listed)
+	ids, vacated, remade := step.Defined, w.tables.Vacated(step, w.register.tables), w.remadeIDs(s.Listed)
 	// The deletes of a table's rows must come while readers have its columns.
 	vacated = slices.Compact(slices.Sorted(slices.Values(append(vacated, w.entered(remade)...))))
 	owed := w.part.Scope().Owed
@@ -188,7 +188,7 @@ func (w *tableWriter) matchList(step addressed.Step, listed []*fairfeedv1.Table)
 	if err := w.checkWritable(w.losingRows(ids, vacated, owed)); err != nil {
 		return err
 	}
-	if err := w.vacate(vacated, ids); err != nil {
+	if err := w.vacate(s, vacated, ids); err != nil {
 		return err
 	}
 	if err := w.rebuildEventTopics(ids); err != nil {
@@ -227,16 +227,21 @@ func (w *tableWriter) follow(topics []*description) error {
 	return err
 }
 
-// vacate deletes the rows of some ids, and then their entries. Those of defined may take their place. former is as in destination.Schema.
-func (w *tableWriter) vacate(ids, defined []int64, former ...int64) error {
+// vacate deletes the rows of some ids, and then their entries. Those of defined may take their place.
+func (w *tableWriter) vacate(s destination.Schema, ids, defined []int64) error {
 	if err := w.checkSeen(ids); err != nil {
+		return err
+	}
+	if err := w.makeWay(s, ids, defined); err != nil {
 		return err
 	}
 	if len(ids) == 0 {
 		return w.commit()
 	}
-	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: row.Ranges(slices.Concat(ids, former))}, BeforeTS: w.tables.TS + 1})
-	if err := w.purge(ids, b, w.findRekeyed(ids, defined)); err != nil {
+	// A table may be destroyed while another is only renamed.
+	cleared := slices.Concat(slices.DeleteFunc(slices.Clone(ids), w.tables.Spares), slices.Concat(slices.Collect(maps.Values(s.FormerIDs))...))
+	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: row.Ranges(cleared)}, BeforeTS: w.tables.TS + 1})
+	if err := w.purge(ids, w.findLeft(s.Changes), b, w.findRekeyed(ids, defined)); err != nil {
 		return err
 	}
 	for _, id := range ids {
@@ -269,7 +274,7 @@ func (w *tableWriter) ClearTables(cleared keys.Share, _ []int64, beforeTS uint64
 		if w.part.Skips.Any() {
 			return w.clearLeftOut(ids, cleared, beforeTS)
 		}
-		if err := w.purge(ids, w.findBookmark(clearing{Cleared: cleared, BeforeTS: beforeTS}), nil); err != nil {
+		if err := w.purge(ids, nil, w.findBookmark(clearing{Cleared: cleared, BeforeTS: beforeTS}), nil); err != nil {
 			return err
 		}
 		w.saveProgress() // It is repeated until the rows that follow it are acknowledged.

@@ -22,12 +22,15 @@ type purge struct {
 	reader *reader
 	// stops has the error for each physical id that must have had no record.
 	stops map[int64]error
+	// aside is set if it takes all the rows of one name, and writes them again under another.
+	aside *aside
 	// doomed sorts the offsets of the rows that a pass has found. Each is a commit timestamp there.
 	doomed *sorter.Spool
 }
 
 // purge deletes the rows of some ids that are in the register, as far as b is for them. It describes their topics in any case.
-func (w *tableWriter) purge(ids []int64, b *bookmark, stops map[int64]error) error {
+// left has the topics in which an archive may have such rows under other names.
+func (w *tableWriter) purge(ids []int64, left []string, b *bookmark, stops map[int64]error) error {
 	var names []string
 	starts := map[string][]int64{}
 	for _, id := range ids {
@@ -42,20 +45,25 @@ func (w *tableWriter) purge(ids []int64, b *bookmark, stops map[int64]error) err
 		}
 		starts[entry.Topic] = from
 	}
+	for _, name := range left {
+		if names = append(names, name); starts[name] == nil {
+			starts[name] = []int64{}
+		}
+	}
 	topics := w.topicsNamed(names)
 	if err := w.lookFor(topics); err != nil {
 		return err
 	}
 	for _, topic := range slices.DeleteFunc(topics, func(topic *description) bool { return starts[topic.name] == nil || !w.isIntact(topic) }) {
-		if err := w.purgeTopic(topic, starts[topic.name], b, stops); err != nil {
+		if err := w.purgeTopic(topic, starts[topic.name], slices.Contains(left, topic.name), &purge{bookmark: b, stops: stops}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// purgeTopic reads each partition that may have rows from its offset in starts.
-func (w *tableWriter) purgeTopic(topic *description, starts []int64, b *bookmark, stops map[int64]error) error {
+// purgeTopic reads each partition that may have rows from its offset in starts, which must still be there. With whole it reads all that is.
+func (w *tableWriter) purgeTopic(topic *description, starts []int64, whole bool, p *purge) error {
 	r, err := w.openReader(topic)
 	if err != nil {
 		return err
@@ -70,8 +78,11 @@ func (w *tableWriter) purgeTopic(topic *description, starts []int64, b *bookmark
 				"and readers would keep them. Give the sink new topics with cleanup.policy=compact, and build their copies from those. "+
 				"Or add readers=events to the URI if no reader keeps a copy", topic.name)
 		}
+		if whole {
+			r.starts[partition] = start
+		}
 	}
-	p := &purge{tableWriter: w, bookmark: b, survey: b.surveyOf(topic), reader: r, stops: stops, doomed: sorter.NewSpool(w.tallyBytes/2, w.part.Disk)}
+	p.tableWriter, p.survey, p.reader, p.doomed = w, p.surveyOf(topic), r, sorter.NewSpool(w.tallyBytes/2, w.part.Disk)
 	defer p.doomed.Drop()
 	return p.finish(r, p)
 }
@@ -81,7 +92,7 @@ func (p *purge) note(record *kgo.Record) {
 	if !h.isChange() {
 		return
 	}
-	covered := p.For.Cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h)
+	covered := p.For.Cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h) && p.aside.takes(record)
 	if id, _, _ := row.SplitKey(h.keyBytes); covered {
 		p.Met[id] = true
 	}
@@ -162,14 +173,21 @@ func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 	}
 	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(written)), written, max(ts, h.version.CommitTS), p.records.now.UnixMilli())
 	if !ok {
-		return destination.Permanentf("the row at offset %d of partition %d of topic %s cannot be read, and so not deleted; give the sink new topics",
-			last.Offset, partition, p.reader.topic.name)
+		return p.errUnreadable(last, partition)
 	}
 	p.records.claim(value)
 	record := p.rows.address(p.records.newRecord(last.Key, value, deleteOp, ts), h.keyBytes, p.reader.topic.name, partition)
-	err := p.addWhole(p.rows.withTombstones([]*kgo.Record{record}, 0)...)
+	records, err := p.appendMoved(p.rows.withTombstones([]*kgo.Record{record}, 0), last, partition)
+	if err == nil {
+		err = p.addWhole(records...)
+	}
 	if isTooLarge(err) {
 		return destination.Permanentf("topic %s refuses the delete of a row that it holds: %w; raise that limit", p.reader.topic.name, err)
 	}
 	return err
+}
+
+func (p *purge) errUnreadable(record *kgo.Record, partition int32) error {
+	return destination.Permanentf("the row at offset %d of partition %d of topic %s cannot be read, and so not deleted; give the sink new topics",
+		record.Offset, partition, p.reader.topic.name)
 }

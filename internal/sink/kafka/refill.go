@@ -99,7 +99,7 @@ func (w *tableWriter) emptyEventTopics(topics []*description, unscanned []int64)
 	for _, topic := range topics {
 		entry := w.register.topics[topic.name]
 		if !w.part.Skips.Any() {
-			if err := w.purgeTopic(topic, make([]int64, entry.Partitions), all, nil); err != nil {
+			if err := w.purgeTopic(topic, make([]int64, entry.Partitions), false, &purge{bookmark: all}); err != nil {
 				return err
 			}
 		}

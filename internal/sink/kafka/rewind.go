@@ -2,7 +2,9 @@ package kafka
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +15,7 @@ import (
 
 // A seek, an import or a successor can take the stream back to before what readers of DDL messages were told. Their rows need not fit the
 // earlier definitions, nor those on the way. So a table whose schema changes are to come again is dropped, created as it was, and sent again.
-// An archive's is only altered, and keeps the types that were widened since. If that cannot keep its values, it is set aside.
+// An archive's is only altered, and keeps the columns and the wider types that have come since. If that cannot keep its values, it is set aside.
 // The messages that follow have new keys, since readers skip those that they have run.
 
 // noteRewind marks what readers were told beyond a list. A restart repeats at most the very next schema change, and no row before that.
@@ -80,7 +82,8 @@ func (w *tableWriter) findDiffering(listed []*fairfeedv1.Table) (differing []*fa
 	}
 	differing = slices.DeleteFunc(slices.Clone(listed), func(table *fairfeedv1.Table) bool {
 		t := w.register.spreads[nameOf(table)].Told
-		return t != nil && bytes.Equal(t.Table, encodeTold(table)) && !isUndone(nameOf(table), table)
+		return t != nil && bytes.Equal(t.Table, encodeTold(table)) && !isUndone(nameOf(table), table) &&
+			!w.hasOtherPartitions(t, table) && !w.sendsKeylessAgain(t, table)
 	})
 	names, remade := w.toldNames(differing), map[int64]bool{}
 	for _, table := range differing {
@@ -128,6 +131,46 @@ func (w *tableWriter) keepingWidest(c *fairfeedv1.TableChange, ofList bool) *fai
 	}
 	c = proto.CloneOf(c)
 	c.Before, c.After = withTypesOf(had, c.Before), withTypesOf(had, c.After)
+	return c
+}
+
+// keepingLaterColumns leaves an archive's readers the columns that the stream has yet to add again, since a replay may be cut short.
+// TiDB gives each new column a higher id. Rows from before it get the value that they got then.
+func (w *tableWriter) keepingLaterColumns(c *fairfeedv1.TableChange, ofList bool) *fairfeedv1.TableChange {
+	t, had := w.register.spreads[nameOf(c.Before)].Told, w.toldBefore(nameOf(c.Before), w.tables.TS+1)
+	switch {
+	case !w.part.Skips.Any() || c.After == nil || had == nil || had.Id != c.Before.Id || !t.Ahead && t.WidestTS < w.tables.TS:
+		return c
+	case ofList && (c.Before.Id != c.After.Id || w.widestTS(c.Before) == 0):
+		return c
+	}
+	c = proto.CloneOf(c)
+	known := slices.Clone(c.Before.Columns)
+	if ofList {
+		known = slices.Clone(c.After.Columns)
+	}
+	for i, column := range had.Columns {
+		hasID := func(other *fairfeedv1.Column) bool { return other.Id == column.Id }
+		hasName := func(other *fairfeedv1.Column) bool { return strings.EqualFold(other.Name, column.Name) }
+		if column.GeneratedExpression != "" || slices.ContainsFunc(known, func(other *fairfeedv1.Column) bool { return other.Id >= column.Id }) {
+			continue
+		}
+		if ofList {
+			c.Before.Columns[i].Id = column.Id // It had found no match.
+		} else {
+			c.Before.Columns = append(c.Before.Columns, column)
+		}
+		if slices.ContainsFunc(c.After.Columns, hasID) {
+			continue
+		}
+		kept := proto.CloneOf(column)
+		kept.DefaultValue, kept.DefaultExpression, kept.Nullable = kept.OriginalDefault, "", kept.Nullable || kept.OriginalDefault == nil
+		if slices.ContainsFunc(slices.Concat(c.After.Columns, c.After.VirtualColumns), hasName) {
+			kept.Name = fmt.Sprint("_fairfeed_kept_", kept.Id)
+		}
+		kept.Position = uint32(len(c.After.Columns) + len(c.After.VirtualColumns))
+		c.After.Columns = append(c.After.Columns, kept)
+	}
 	return c
 }
 

@@ -38,6 +38,10 @@ type spread struct {
 	Mixed bool `json:"mixed,omitempty"`
 	// Checked is false if an earlier release began it. That let rows move between partitions unasked, and its manual told readers what to do.
 	Checked bool `json:"checked,omitempty"`
+	// LeftIn is the topic in which the table of TableID has left an archive's rows, if it no longer has the name.
+	LeftIn string `json:"left_in,omitempty"`
+	// KeyMark follows the name in an archive's keys, once DDL messages have renamed a table from it. So compaction spares that one's records.
+	KeyMark string `json:"key_mark,omitempty"`
 	// Told is nil unless the sink sends DDL messages, and its readers have had a table of that name.
 	Told *told `json:"told,omitempty"`
 }
@@ -62,7 +66,7 @@ func newSpread(t *table, topicID string) spread {
 }
 
 func (s spread) naming(t *table, places []int) spread {
-	s.By, s.TableID, s.Columns = t.partitioning, t.Id, nil
+	s.By, s.TableID, s.Columns, s.LeftIn = t.partitioning, t.Id, nil, ""
 	for _, place := range places {
 		s.Columns = append(s.Columns, columnName{t.Columns[place].Id, t.Columns[place].Name})
 	}
@@ -132,7 +136,7 @@ func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 	if w.eventsOnly && next.Everywhere { // Its next rows may go anywhere.
 		next = newSpread(t, topic.ID)
 	}
-	next.Told, next.Mixed, next.Everywhere = former.Told, mixed && w.eventsOnly, mixed && !w.eventsOnly
+	next.Told, next.KeyMark, next.Mixed, next.Everywhere = former.Told, former.KeyMark, mixed && w.eventsOnly, mixed && !w.eventsOnly
 	if next.Checked = next.Checked || topic.EventsBy != 0; next.Checked && !next.Everywhere && topic.Partitions > 1 {
 		if err := w.checkRowsStay(t, next); err != nil {
 			return next, err
@@ -219,7 +223,7 @@ func (w *tableWriter) enterSpread(t *table, entered bool) error {
 	former := w.presentSpread(t, entered)
 	next, err := w.nextSpread(former, t)
 	same := next.By.equal(former.By) && next.TableID == former.TableID && slices.Equal(next.Columns, former.Columns) &&
-		next.Everywhere == former.Everywhere && next.Mixed == former.Mixed && next.Checked == former.Checked
+		next.Everywhere == former.Everywhere && next.Mixed == former.Mixed && next.Checked == former.Checked && next.LeftIn == former.LeftIn
 	if err == nil && (next.Format == 0 || !same) {
 		w.putSpread(t.FullName(), next)
 	}
@@ -255,7 +259,7 @@ func (w *tableWriter) newRouter(t *table) *router {
 	case !found:
 	case t.partitioning.Kind != "":
 		r.hasher, r.places = w.protocol.Hasher(first), places
-	case s.Address != t.Address && !s.Everywhere:
+	case (s.Address != t.Address || s.KeyMark != "") && !s.Everywhere:
 		r.first, r.places = w.protocolOf(topic).Table(first), places
 	}
 	return r

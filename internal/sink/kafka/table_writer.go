@@ -106,8 +106,22 @@ func (w *tableWriter) compile(t *table) error {
 		entry.Key = key
 		w.putTopic(t.topic, entry)
 	}
-	t.encoder = encoder
+	if t.encoder = encoder; w.register.spreads[t.FullName()].KeyMark != "" {
+		marked := proto.CloneOf(t.Table.Table)
+		marked.Name += w.register.spreads[t.FullName()].KeyMark
+		t.encoder = markedKeys{encoder, w.protocolOf(w.register.topics[t.topic]).Table(marked)}
+	}
 	return nil
+}
+
+// markedKeys writes a table's rows with the keys of another name.
+type markedKeys struct {
+	encoding.Table
+	keys encoding.Table
+}
+
+func (m markedKeys) AppendKey(dst, storeKey []byte, values []row.Value) []byte {
+	return m.keys.AppendKey(dst, storeKey, values)
 }
 
 // protocolOf keeps a topic's keys as they are, since compaction and readers tell rows apart by their bytes.

@@ -38,6 +38,8 @@ type arrival struct {
 	change *fairfeedv1.TableChange
 	// rekeyed says that it has no key, and that rows of an id which it has lost may come again under another.
 	rekeyed bool
+	// departed is as in destination.Schema.
+	departed map[int64]bool
 }
 
 func (w *Writer) arrivals(s destination.Schema, vacated []int64) (all []arrival) {
@@ -45,11 +47,11 @@ func (w *Writer) arrivals(s destination.Schema, vacated []int64) (all []arrival)
 		return nil
 	}
 	for _, listed := range s.Listed {
-		all = append(all, arrival{table: w.tableOf(listed)})
+		all = append(all, arrival{table: w.tableOf(listed), departed: s.Departed})
 	}
 	for _, c := range s.Changes {
 		if c.After != nil {
-			all = append(all, arrival{table: w.tableOf(c.After), change: c})
+			all = append(all, arrival{table: w.tableOf(c.After), change: c, departed: s.Departed})
 		}
 	}
 	lostFrom := map[string][]int64{}
@@ -91,6 +93,8 @@ func (w *Writer) fits(a arrival, h *holding) bool {
 	case h == nil:
 		return true
 	case a.rekeyed, a.KeyColumns == nil && h.TableID != a.Id && a.change.GetSnapshot(): // Its rows come again under other keys.
+		return false
+	case h.TableID != a.Id && a.departed[h.TableID]:
 		return false
 	case a.change == nil && h.TableID < a.Id: // No schema change has said that this later table goes on in the rows.
 		return false

@@ -14,7 +14,7 @@ import (
 // An archive destroys rows or values only for a DDL that the stream has brought, and that it does not skip. A difference between
 // two definitions proves no DDL, since a seek, new rules or an adoption may have made it. All other rows stay in their table
 // while they fit it, and are otherwise set aside in a table that the sink lets go of.
-// A table that the stream no longer has stays the sink's, as an abandoned one, and goes on as the next of its name.
+// A table that the stream no longer has stays the sink's, as an abandoned one, and goes on as the next of its name unless it has departed.
 
 // removals is what the DDLs since the last settle have destroyed at the source.
 type removals struct {
@@ -165,7 +165,7 @@ func (w *writer) archive(takers map[Name]int64) error {
 		_, dropped := w.removals.tables[id]
 		switch taker := takers[t.Name]; {
 		case w.wanted[id] != nil || w.missing[t.Serial] || !w.keeps(t):
-		case w.owned[taker] != nil || taker == 0 && dropped:
+		case w.owned[taker] != nil || taker != 0 && w.departed[t.ID] || taker == 0 && dropped:
 			w.due[id] = true
 			err = w.setAside(id)
 		case taker == 0 && t.abandoned():

@@ -7,6 +7,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/encoding"
+	"github.com/fairfeed/fairfeed/internal/tidb/archive"
 )
 
 // Define also clears what a schema change empties, so that a row which arrives late loses by its version.
@@ -34,6 +35,8 @@ func (w *writer) spareKept(changes []*fairfeedv1.TableChange) (told []*fairfeedv
 	for _, c := range changes {
 		if !w.part.Keeps(c) {
 			told = append(told, c)
+		} else if archive.Departs(c) {
+			told = append(told, &fairfeedv1.TableChange{Before: c.Before, After: archive.Aside(c.Before, c.Before.Id)})
 		} else if c.After != nil {
 			told = append(told, &fairfeedv1.TableChange{Before: c.Before, After: c.After, Snapshot: c.Snapshot, DroppedColumns: c.DroppedColumns})
 		}

@@ -38,6 +38,7 @@ func (c Commit) Effect(wanted Wanted) (changes []*fairfeedv1.TableChange, err er
 			Replace(effect)
 		}
 		effect.Removal, effect.DroppedColumns = c.removal(change, effect), c.droppedColumns(effect)
+		effect.OnlineChange = effect.Before != nil && (isTools(change.Before) || isTools(change.After))
 		if effect.Snapshot || !proto.Equal(effect.Before, effect.After) {
 			changes = append(changes, effect)
 		}
@@ -86,6 +87,13 @@ func (c Commit) findRows(effect *fairfeedv1.TableChange) {
 
 // retired matches the names under which gh-ost and pt-online-schema-change leave a table whose rows they have copied.
 var retired = regexp.MustCompile(`^_.+_(del|old)$`)
+
+// shadow matches the names under which they fill the copy.
+var shadow = regexp.MustCompile(`^_.+_(gho|new)$`)
+
+func isTools(d *Definition) bool {
+	return d != nil && (retired.MatchString(d.Name) || shadow.MatchString(d.Name))
+}
 
 // removal names only a statement that is sure to have destroyed rows, since an archive deletes its only copy for that.
 func (c Commit) removal(change Change, effect *fairfeedv1.TableChange) fairfeedv1.TableChange_Removal {

@@ -65,7 +65,7 @@ func (s *Stream) Alter(ts uint64, changes []*fairfeedv1.TableChange) (visible []
 
 // alter tells of a table that waits as of one that the rules for tables leave out.
 func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeedv1.TableChange, err error) {
-	narrowed = &fairfeedv1.TableChange{Snapshot: c.Snapshot, OldRows: c.OldRows, Converted: c.Converted}
+	narrowed = &fairfeedv1.TableChange{Snapshot: c.Snapshot, OldRows: c.OldRows, Converted: c.Converted, OnlineChange: c.OnlineChange}
 	before, after := s.viewAt(ts-1, c.Before), s.viewAt(ts, c.After)
 	if before.sent {
 		narrowed.Emptied, narrowed.EmptiedPartitions, narrowed.Replaced, narrowed.Overwritten = c.Emptied, c.EmptiedPartitions, c.Replaced, c.Overwritten
@@ -80,7 +80,7 @@ func (s *Stream) alter(ts uint64, c *fairfeedv1.TableChange) (narrowed *fairfeed
 		}
 	}
 	if !after.sent || err != nil {
-		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: before.sent, Removal: narrowed.Removal}, err
+		return &fairfeedv1.TableChange{Before: narrowed.Before, Emptied: before.sent, Removal: narrowed.Removal, OnlineChange: c.OnlineChange}, err
 	}
 	table := &followed{view: after}
 	for _, id := range schema.PhysicalIDs(c.After) {

@@ -35,17 +35,20 @@ func (s *Subscription) NoteFormerRules(next *catalogv1.Head, safepoint uint64) {
 // A seek with a snapshot must work when the definitions cannot be read, so it then adds none.
 func (e Standing) NotesAfterSeek(ctx context.Context, tables Definitions, ts uint64) *fairfeedv1.ArchiveNotes {
 	from, skips := e.Progress.Slowest().TS, sinkkind.SkipsOf(e.Head.Spec.Sink)
-	if tables == nil || ts <= from || !skips.Any() || skips.Truncate && skips.Drop {
+	if tables == nil || ts <= from || !skips.Any() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, DefinitionsPatience)
 	defer cancel()
 	notes := cmp.Or(proto.CloneOf(e.Head.ArchiveNotes), new(fairfeedv1.ArchiveNotes))
+	var skipped archive.Skipped
 	err := tables.EachSkipped(ctx, e.Subscription, from, ts, func(changes []*fairfeedv1.TableChange) {
 		archive.Note(notes, skips, changes)
+		skipped.Add(changes)
 		TrimArchiveNotes(notes)
 	})
-	if err != nil || proto.Size(notes) == 0 {
+	skipped.NoteDeparted(notes)
+	if TrimArchiveNotes(notes); err != nil || proto.Size(notes) == 0 {
 		return nil
 	}
 	return notes
@@ -59,10 +62,12 @@ func TrimArchiveNotes(notes *fairfeedv1.ArchiveNotes) {
 	if overflow(notes.GetTables()) == 0 {
 		return
 	}
-	notes.Tables = slices.DeleteFunc(notes.Tables, (*fairfeedv1.ArchiveNotes_Table).GetGone)
+	notes.Tables = slices.DeleteFunc(notes.Tables, func(note *fairfeedv1.ArchiveNotes_Table) bool { return note.Gone && !note.Departed })
 	old := overflow(notes.Tables)
 	for _, table := range notes.Tables[:old] {
-		notes.ForgottenId = max(notes.ForgottenId, table.Id)
+		if !table.Gone {
+			notes.ForgottenId = max(notes.ForgottenId, table.Id)
+		}
 	}
 	notes.Tables = notes.Tables[old:]
 }

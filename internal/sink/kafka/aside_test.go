@@ -1,0 +1,103 @@
+package kafka
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/test/kafkaserver"
+)
+
+// compacted returns the last record of each key in some topics, unless that is a delete.
+func (f fixture) compacted(topics ...string) (rows []*kgo.Record) {
+	for _, topic := range topics {
+		must(f, f.awaitMarkers(topic))
+		topic = f.prefix + topic
+		client, last := f.client(kgo.ConsumeTopics(topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords()), map[string]*kgo.Record{}
+		ends, err := kadm.NewClient(client).ListEndOffsets(f.Context(), topic)
+		must(f, err)
+		for next := int64(0); next < ends[topic][0].Offset; {
+			for record := range client.PollFetches(f.Context()).RecordsAll() {
+				if next = record.Offset + 1; !record.Attrs.IsControl() {
+					last[string(record.Key)] = record
+				}
+			}
+		}
+		client.Close()
+		rows = slices.AppendSeq(rows, maps.Values(last))
+	}
+	return slices.DeleteFunc(rows, func(record *kgo.Record) bool { return readHeaders(record).op == deleteOp })
+}
+
+func asArchive(part *destination.Part) { part.Skips.Delete = true }
+
+func TestRowsThatAreSetAsideAreWrittenAsThoseOfTheirNewName(t *testing.T) {
+	f, registry, times := newFixture(t), kafkaserver.StartRegistry(t, ""), regexp.MustCompile(`"(es|ts|ts_ms|commit_ts|commitTs)":\d+`)
+	for _, rest := range []string{
+		"{table}?", "all?enable-tidb-extension=true", "{table}?protocol=debezium", "all?protocol=debezium&schemas=false",
+		"all?protocol=debezium&debezium-disable-schema=true", "{table}?protocol=avro&schema-registry=" + registry.URL,
+	} {
+		topics := []string{"all"}
+		if rest[0] == '{' {
+			topics = []string{"log", "log_archived_5"}
+		}
+		play := func(steps func(*tableWriter)) (rows []string) {
+			f = fixtureAt(t, f.address)
+			steps(f.openTables(rest, asArchive))
+			for _, record := range f.compacted(topics...) {
+				rows = append(rows, fmt.Sprintf("%q %q", record.Key, times.ReplaceAll(bytes.Clone(record.Value), nil)))
+			}
+			return slices.Sorted(slices.Values(rows))
+		}
+		kept, next := edit(5, 1, "", "1=kept"), edit(6, 1, "", "1=next")
+		got := play(func(w *tableWriter) {
+			must(t, w.list(newDefinition(5, "log"), newDefinition(4, "other")), w.deliver(edit(5, 1, "1=first", "1=kept")))
+			must(t, w.replace(newDefinition(5, "log"), newDefinition(5, "rotated")), w.replace(nil, newDefinition(6, "log")), w.deliver(next))
+		})
+		kept.Op = fairfeedv1.Change_SNAPSHOT
+		want := play(func(w *tableWriter) {
+			must(t, w.list(newDefinition(5, "log_archived_5"), newDefinition(6, "log")), w.deliver(kept, next))
+		})
+		if len(got) != 2 || !slices.Equal(got, want) {
+			t.Errorf("%s holds\n%s, want\n%s", rest, got, want)
+		}
+	}
+}
+
+func TestAnOnlineSchemaChangeLeavesAnArchivesRowsUnderTheirName(t *testing.T) {
+	f := newFixture(t)
+	w := f.openTables("{table}?", asArchive)
+	must(t, w.list(newDefinition(5, "t"), newDefinition(6, "_t_gho")), w.deliver(edit(5, 1, "", "1=a")))
+	must(t, w.Define(destination.Schema{TS: 9, Lead: true, Changes: []*fairfeedv1.TableChange{
+		{Before: newDefinition(5, "t"), After: newDefinition(5, "_t_del"), Emptied: true, Snapshot: true, OnlineChange: true},
+		{Before: newDefinition(6, "_t_gho"), After: newDefinition(6, "t"), Emptied: true, Snapshot: true, OnlineChange: true},
+	}}))
+	f.expectMessages("t", "INSERT t 1=a")
+}
+
+func TestAnArchiveSetsAsideTheRowsWithNoKeyThatGetOtherIDs(t *testing.T) {
+	f, divided := newFixture(t), func(ids ...int64) *fairfeedv1.Table {
+		table := newDefinition(5, "t")
+		table.Indexes, table.Partitioning = nil, new(fairfeedv1.Partitioning)
+		for _, id := range ids {
+			table.Partitioning.Partitions = append(table.Partitioning.Partitions, &fairfeedv1.Partitioning_Partition{Id: id})
+		}
+		return table
+	}
+	w := f.openTables("{table}?", asArchive)
+	must(t, w.list(divided(6, 7)), w.deliver(edit(6, 1, "", "1=a"), edit(7, 2, "", "2=b")))
+	must(t, w.Define(destination.Schema{TS: 9, Lead: true, Changes: []*fairfeedv1.TableChange{
+		{Before: divided(6, 7), After: divided(6, 8, 9), EmptiedPartitions: []int64{7}, Snapshot: true},
+	}}), w.deliver(edit(8, 2, "", "2=b")))
+	if present, aside := f.compacted("t"), f.compacted("t_archived_5"); len(present) != 2 || len(aside) != 1 {
+		t.Errorf("%d rows are under the table's name, and %d aside", len(present), len(aside))
+	}
+}
