@@ -804,6 +804,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What the sinks delete, and vouch for
 
+- [A key that was spelt anew left an archive's rows twice](widened-key-leaves-archive-twins.md)
+- [The remedy for a changed mapping deleted an OpenSearch archive's rows](mapping-remedy-deletes-archive.md)
+- [A seek back erased values that an archive had got by wider columns](replay-erases-widened-values.md)
 - [After a seek, a later table overwrote an archive's rows in Redis and OpenSearch](list-takes-a-later-table-for-a-successor.md)
 - [Archives in Redis and OpenSearch doubled the rows that a reorganization moved](keyless-archive-doubles-moved-rows.md)
 - [Under segment replication, OpenSearch's moves and sweeps missed rows](move-reads-a-stale-replica.md)

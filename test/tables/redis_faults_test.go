@@ -342,3 +342,31 @@ func (c redisCase) repartitionWithNoKey() {
 	c.ask("resume", "")
 	mustHaveEachOnce()
 }
+
+func (c redisCase) respellAnArchivesKey() {
+	c.run("CREATE TABLE t (at DECIMAL(5, 1) NOT NULL, UNIQUE KEY (at)); INSERT t VALUES (1), (2)")
+	c.ask("create", "--table "+c.database+".t --skip truncate"+c.sink("set=k:{table}:{key}"))
+	c.holds("k:t:", "1.0 2.0")
+	c.ask("pause", "")
+	c.run("ALTER TABLE t MODIFY at DECIMAL(6, 2) NOT NULL; DELETE FROM t WHERE at = 1")
+	c.ask("seek", "--to now --snapshot --force")
+	c.ask("resume", "")
+	c.holds("k:t:", "2.00")
+}
+
+// The replay has the former columns, and the row has gone by the time of the scan for the wider ones.
+func (c redisCase) replayNarrowerColumns() {
+	c.run("CREATE TABLE t (id INT PRIMARY KEY, v VARCHAR(9))")
+	c.ask("create", fmt.Sprintf("--table %s.t --columns '%[1]s.t: id' --skip delete", c.database)+c.sink("set=k:{table}:{key}"))
+	before := must(c.store.GetTimestamp(c.t.Context()))
+	c.run("INSERT t VALUES (1, 'kept')")
+	c.holds("k:t:", "1")
+	c.ask("change", "--columns '' --force")
+	c.holds("none:", "")
+	c.run("DELETE FROM t")
+	c.holds("none:", "")
+	c.ask("seek", fmt.Sprint("--force --to ", before))
+	if c.holds("none:", ""); !strings.Contains(fmt.Sprint(c.redis.values("k:")), "kept") {
+		c.t.Errorf("Redis has %v", c.redis.values("k:"))
+	}
+}

@@ -114,6 +114,18 @@ func (c searchCase) moveRowsWithNoSource() {
 	c.mustEqual()
 }
 
+func (c searchCase) remapAnArchive() {
+	c.start(thirtyInA, "--skip delete")
+	c.catchUp()
+	c.run("DELETE FROM a WHERE id > 1; ALTER TABLE a MODIFY n VARCHAR(9)")
+	c.expect(c.t, "until fairfeed subscription describe remapped | grep -q 'delete this one'; do sleep 0.2; done")
+	c.search.do("DELETE remapped-a", "")
+	c.ask("resume", "")
+	c.catchUp()
+	c.awaitCount("remapped-a", 1)
+	c.awaitCount("remapped-a_archived_*", 30)
+}
+
 func (c searchCase) loseAShard() {
 	c.search.do("PUT shard-a", `{"settings": {"number_of_shards": 2, "number_of_replicas": 0}}`)
 	c.start(thirtyInA, "")

@@ -182,7 +182,7 @@ func TestOpenSearch(t *testing.T) {
 		"shard": searchCase.loseAShard, "dropped": searchCase.restoreADroppedTable, "beside": searchCase.restoreBesideAnIndex,
 		"unvouched": searchCase.loseAnIndexWithNoWatermark, "limited": searchCase.meetALimitOnRequests, "idle": searchCase.inspectManyIndexes,
 		"dotted": searchCase.mapDottedNames, "closed": searchCase.closeIndexes, "moved": searchCase.moveRowsThereAndBack,
-		"piped": searchCase.moveThroughAPipeline, "partial": searchCase.moveRowsWithNoSource,
+		"piped": searchCase.moveThroughAPipeline, "partial": searchCase.moveRowsWithNoSource, "remapped": searchCase.remapAnArchive,
 	} {
 		run(name, play)
 	}

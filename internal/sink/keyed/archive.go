@@ -3,6 +3,7 @@ package keyed
 import (
 	"cmp"
 	"crypto/rand"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -24,6 +25,8 @@ type holding struct {
 	// Columns has the names under which the rows may have values, and Key those of the key's columns.
 	Columns []string `json:"columns"`
 	Key     []string `json:"key"`
+	// KeyForms has what keyForms gave for them.
+	KeyForms []string `json:"key_forms,omitempty"`
 	// TS is the latest place in the stream at which those were set.
 	TS uint64 `json:"ts,string"`
 	// Left is the place from which a list has last moved the rows. No schema change has told of that rename.
@@ -36,18 +39,20 @@ type holding struct {
 type arrival struct {
 	*table
 	change *fairfeedv1.TableChange
-	// rekeyed says that it has no key, and that rows of an id which it has lost may come again under another.
-	rekeyed bool
 	// departed is as in destination.Schema.
 	departed map[int64]bool
+	// clashes says that the rows that it would go on in must be set aside.
+	clashes bool
+	// sought says that a list begins another generation, which need not repeat what the last one has brought.
+	sought bool
 }
 
-func (w *Writer) arrivals(s destination.Schema, vacated []int64) (all []arrival) {
+func (w *Writer) arrivals(s destination.Schema, vacated []int64) (all []arrival, err error) {
 	if !w.part.Skips.Any() {
-		return nil
+		return nil, nil
 	}
 	for _, listed := range s.Listed {
-		all = append(all, arrival{table: w.tableOf(listed), departed: s.Departed})
+		all = append(all, arrival{table: w.tableOf(listed), departed: s.Departed, sought: w.progress.Generation != w.part.Generation})
 	}
 	for _, c := range s.Changes {
 		if c.After != nil {
@@ -61,10 +66,41 @@ func (w *Writer) arrivals(s destination.Schema, vacated []int64) (all []arrival)
 		}
 	}
 	for i, a := range all {
-		moves := a.change == nil || a.change.Emptied && a.change.Snapshot && a.change.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED
-		all[i].rekeyed = a.KeyColumns == nil && moves && slices.ContainsFunc(lostFrom[w.homeOf(a)], func(id int64) bool { return w.tables.ByID[id] != a.table })
+		if all[i].clashes, err = w.clashes(a, lostFrom[w.homeOf(a)]); err != nil {
+			return nil, err
+		}
 	}
-	return all
+	return all, nil
+}
+
+// clashes is false of a table that would not get its live rows back. vacated has the ids that leave rows in its home.
+func (w *Writer) clashes(a arrival, vacated []int64) (bool, error) {
+	if a.change.GetBefore() != nil && !a.change.Emptied {
+		return false, nil
+	}
+	moves := a.change == nil || a.change.Snapshot && a.change.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED
+	if a.KeyColumns == nil && moves && slices.ContainsFunc(vacated, func(id int64) bool { return w.tables.ByID[id] != a.table }) {
+		return true, nil // The rows of a lost id come again under other keys.
+	}
+	if mapper, isMapper := w.store.(Mapper); isMapper {
+		return mapper.Clashes(w.ctx, cmp.Or(w.homeOf(a), a.place), a.Layout)
+	}
+	return false, nil
+}
+
+// keyForms tells apart the types of a key that spell one value differently.
+func keyForms(table *fairfeedv1.Table) (forms []string) {
+	for _, c := range keyColumns(table) {
+		switch c.Type {
+		case fairfeedv1.Column_BINARY, fairfeedv1.Column_BIT:
+			forms = append(forms, fmt.Sprint(c.Type, c.GetLength()))
+		case fairfeedv1.Column_DECIMAL, fairfeedv1.Column_DATE, fairfeedv1.Column_DATETIME, fairfeedv1.Column_TIMESTAMP, fairfeedv1.Column_TIME:
+			forms = append(forms, fmt.Sprint(c.Type, c.GetScale()))
+		default:
+			forms = append(forms, "")
+		}
+	}
+	return forms
 }
 
 func columnNames(columns []*fairfeedv1.Column) (names []string) {
@@ -92,7 +128,9 @@ func (w *Writer) fits(a arrival, h *holding) bool {
 	switch {
 	case h == nil:
 		return true
-	case a.rekeyed, a.KeyColumns == nil && h.TableID != a.Id && a.change.GetSnapshot(): // Its rows come again under other keys.
+	case a.clashes, h.KeyForms != nil && !slices.Equal(h.KeyForms, keyForms(after)):
+		return false
+	case a.KeyColumns == nil && h.TableID != a.Id && a.change.GetSnapshot(): // Its rows come again under other keys.
 		return false
 	case h.TableID != a.Id && a.departed[h.TableID]:
 		return false
@@ -102,7 +140,7 @@ func (w *Writer) fits(a arrival, h *holding) bool {
 		return keepsValues(a.change)
 	case !slices.Equal(h.Key, columnNames(keyColumns(after))):
 		return false
-	case w.tables.TS < h.TS && h.SubscriptionID == w.part.ID && (a.change != nil || !a.meets(w.part.Scope().Changed)):
+	case w.tables.TS < h.TS && h.SubscriptionID == w.part.ID && !a.sought && (a.change != nil || !a.meets(w.part.Scope().Changed)):
 		return true // The stream is about to bring the later columns again.
 	}
 	return len(without(h.Columns, columnNames(after.Columns))) == 0
@@ -204,7 +242,7 @@ func (w *Writer) holdingAfter(a arrival) *holding {
 	columns := slices.Concat(without(former.Columns, columnNames(a.change.GetBefore().GetColumns())), columnNames(a.Columns))
 	h := &holding{
 		TableID: a.Id, SubscriptionID: w.part.ID, TS: former.TS, Left: former.Left,
-		Columns: slices.Compact(slices.Sorted(slices.Values(columns))), Key: columnNames(keyColumns(a.Table.Table)),
+		Columns: slices.Compact(slices.Sorted(slices.Values(columns))), Key: columnNames(keyColumns(a.Table.Table)), KeyForms: keyForms(a.Table.Table),
 	}
 	if !slices.Equal(h.Columns, former.Columns) {
 		h.TS = max(h.TS, w.tables.TS)

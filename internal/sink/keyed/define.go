@@ -57,7 +57,10 @@ func (w *Writer) Define(s destination.Schema) error {
 		return err
 	}
 	vacated := w.tables.Vacated(step, w.entries)
-	arrivals := w.arrivals(s, vacated)
+	arrivals, err := w.arrivals(s, vacated)
+	if err != nil {
+		return err
+	}
 	if s.Listed != nil {
 		err = w.matchList(step.Defined, vacated, w.findDisplaced(arrivals))
 	} else {

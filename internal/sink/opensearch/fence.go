@@ -8,11 +8,14 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/keyed"
 )
 
 // A version is an epoch and a commit timestamp, and the server takes one number of 63 bits. That is the timestamp plus an offset,
@@ -79,6 +82,21 @@ func (f field) isSinks() bool { return f.Meta["mapped_by"] == "fairfeed" }
 // hasOwnRules reports whether the index says how new fields are to be mapped.
 func (d description) hasOwnRules() bool {
 	return d.Mappings.Dynamic != nil || d.Mappings.DynamicTemplates != nil
+}
+
+// clashes reports whether the sink has mapped a column's name for another type. The server would cut a fraction off to fit a long.
+func (d description) clashes(c *fairfeedv1.Column) bool {
+	present, _ := d.Mappings.find(c.Name)
+	return !d.hasOwnRules() && present.isSinks() && present.Type != mappingOf(c)["type"]
+}
+
+// Clashes implements keyed.Mapper.
+func (s *store) Clashes(ctx context.Context, place string, l keyed.Layout) (bool, error) {
+	_, d, err := s.describe(ctx, place)
+	if isMissing(err) {
+		return false, nil
+	}
+	return slices.ContainsFunc(l.(*layout).document.Columns, d.clashes), err
 }
 
 func (d description) checkDurable(name string) error {
@@ -224,8 +242,7 @@ func (s *store) addMappings(ctx context.Context, name string, d description, l *
 		for _, c := range l.document.Columns {
 			mapping := mappingOf(c)
 			present, canExist := d.Mappings.find(c.Name)
-			// The server would cut a fraction off to fit a long, and searches would be wrong.
-			if mapping["meta"] = (object{"mapped_by": "fairfeed"}); present.isSinks() && present.Type != mapping["type"] {
+			if mapping["meta"] = (object{"mapped_by": "fairfeed"}); d.clashes(c) {
 				return destination.Permanentf("index %s has %q as %s, and that column now needs %s, to which no mapping can be changed; "+
 					"`update` the sink with a pattern of new indexes, or delete this one and `resume`", name, c.Name, present.Type, mapping["type"])
 			}
