@@ -23,7 +23,7 @@ func TestAnExportNamesTheTakeoversBeforeIt(t *testing.T) {
 }
 
 func TestAfterARestoreAnImportTakesOnlyTheSettingsOfOneThatWasOnceImported(t *testing.T) {
-	first := newWorld(t)
+	first := newWorldToRestore(t)
 	first.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 	first.settle("orders")
 	w := first.withNewEtcd()

@@ -55,6 +55,17 @@ func newWorldOn(t testing.TB, etcd *clientv3.Client) *world {
 // newStillWorld is a world whose catalog does not run, and so outlasts an upgrade.
 func newStillWorld(t testing.TB) *world { return newStore(t).start(catalogtest.Etcd(t), Config{}) }
 
+// newWorldToRestore beats only when it is told to. A catalog that went on by itself would be a living original beside its backup.
+func newWorldToRestore(t testing.TB) *world {
+	w := newStillWorld(t)
+	catalogtest.Background(t, func(ctx context.Context) error { return w.Run(Stepped(ctx)) })
+	catalogtest.Background(t, func(ctx context.Context) error {
+		w.follow(ctx)
+		return nil
+	})
+	return w
+}
+
 // newStore is a world with no catalog yet.
 func newStore(t testing.TB) *world {
 	return &world{t: t, ctx: t.Context(), fake: catalogtest.NewStore(), pd: catalogtest.Etcd(t)}

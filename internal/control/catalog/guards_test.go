@@ -81,7 +81,7 @@ func TestNoWayBackMakesASharedCopyTheSubscriptionsOwn(t *testing.T) {
 
 // A resume sets the URI again as it is, and a pause dates an export's settings.
 func TestARestartOfAHeldSinkDoesNotMakeItsURITheLatest(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 	backup := w.backUpEtcd()
 	w.change(Change{Name: "orders", Add: keys.Set{span("x", "z")}})

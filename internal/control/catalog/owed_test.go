@@ -328,7 +328,7 @@ func TestAPositionOfADivisionThatAnImportUndidIsVoid(t *testing.T) {
 
 func TestAnImportReplacesAnEarlierStateThatEtcdWasRestoredTo(t *testing.T) {
 	for _, format := range []uint32{2, exports.Version} {
-		w := newWorld(t)
+		w := newWorldToRestore(t)
 		w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 		w.settle("orders")
 		etcd := w.backUpEtcd()

@@ -135,7 +135,7 @@ func TestASinkThatFindsItsKeysTakenAtItsPlaceIsHeldUntilItMoves(t *testing.T) {
 }
 
 func TestASinkThatIsHeldForOneThatARestoredClusterDeletedIsToldToClaim(t *testing.T) {
-	second := newWorld(t)
+	second := newWorldToRestore(t)
 	first := second.start(catalogtest.Etcd(t), Config{})
 	second.createSink("late", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 	must(first.Create(first.ctx, sinkHere("gone", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z")), admission.Census{}))

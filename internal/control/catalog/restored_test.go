@@ -42,7 +42,7 @@ func (w *world) copyOf(original *clientv3.Client) *clientv3.Client {
 }
 
 func TestAfterEtcdIsRestoredWhatIsCurrentGoesOnAndTheRestIsHeld(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	for _, name := range []string{"claimed", "imported", "same"} {
 		w.createSink(name, fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 		w.settle(name)
@@ -123,7 +123,7 @@ func TestASeekOrARescanAfterAnImportDoesNotHideALaterExport(t *testing.T) {
 func TestAClaimAndASeekAfterARestoreDoNotHideALaterExport(t *testing.T) {
 	for name, historyIsGone := range map[string]bool{"with its history": false, "without": true} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
+			w := newWorldToRestore(t)
 			w.consume("orders")
 			earlier, etcd := must(w.Export(w.ctx)), w.backUpEtcd()
 			w.change(Change{Name: "orders", Add: keys.Set{span("0", "1")}})
@@ -148,7 +148,7 @@ func TestAClaimAndASeekAfterARestoreDoNotHideALaterExport(t *testing.T) {
 }
 
 func TestAnImportEndsTheHoldsOfTwoRestores(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w.consume("orders")
 	first, second := w.backUpEtcd(), w.backUpEtcd()
 	w.lead(newUpkeep(w.Catalog), 0)
@@ -168,7 +168,7 @@ func TestAnImportEndsTheHoldsOfTwoRestores(t *testing.T) {
 }
 
 func TestABackupOfEtcdThatHasOutlivedItsHistoryWaitsForAnExport(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w.consume("orders")
 	etcd := w.backUpEtcd()
 	w.fake.Advance(time.Hour)
@@ -278,7 +278,7 @@ func TestAfterAnOldBackupOfEtcdACopyLosesTheKeysThatWereAddedSince(t *testing.T)
 }
 
 func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	unsunk := w.createSink("a-unsunk", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "m"))
 	w.consume("b-paused")
 	w.consume("c-same")
@@ -300,7 +300,7 @@ func TestAnExportReplacesARestoredStateThatDiffersOnlyInItsSettings(t *testing.T
 }
 
 func TestARestoreKeepsTheHistoryOfALaterExportUntilThatIsImported(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w.consume("orders")
 	k := newUpkeep(w.Catalog)
 	w.lead(k, 0)
@@ -327,7 +327,7 @@ func TestARestoreKeepsTheHistoryOfALaterExportUntilThatIsImported(t *testing.T) 
 }
 
 func TestATombstoneFromABackupVouchesForNoExport(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w.create("orders", 1, span("a", "z"))
 	w.settle("orders")
 	export := must(w.Export(w.ctx))
@@ -363,7 +363,7 @@ func TestALaterExportReplacesAnEarlierOneThatWasImported(t *testing.T) {
 }
 
 func TestTheLastRequestOfAnImportEndsTheHoldOfARestore(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	etcd := w.backUpEtcd()
 	w.consume("first")
 	w.consume("second")
@@ -387,7 +387,7 @@ func TestTheLastRequestOfAnImportEndsTheHoldOfARestore(t *testing.T) {
 }
 
 func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w.consume("too-old")
 	w.fake.Advance(time.Minute)
 	collected := w.fake.Advance(time.Minute)
@@ -412,7 +412,7 @@ func TestTheMendsOfARestoreShareOneHold(t *testing.T) {
 }
 
 func TestAnExportThatIsLaterOnlyInItsSettingsSendsNoRowsAgain(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 	acked := w.Acked(w.settle("orders"), 0).TS
 	etcd := w.backUpEtcd()

@@ -10,7 +10,7 @@ import (
 func TestAPauseAfterARestoreHidesNoOtherSettingOfALaterExport(t *testing.T) {
 	for name, uri := range map[string]string{"the sink has other options": topicURI + "?later", "it is removed": ""} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
+			w := newWorldToRestore(t)
 			sub := w.createSink("orders", fairfeedv1.SubscriptionSpec_ROLLING, span("a", "z"))
 			etcd := w.backUpEtcd()
 			must(w.Update(w.ctx, &fairfeedv1.UpdateSubscriptionRequest{Name: "orders", ScanRowsPerSecond: new(uint64(5))}))

@@ -8,7 +8,7 @@ import (
 )
 
 func TestARestoredSubscriptionIsNotCalledFailedBeforeItIsHeld(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldToRestore(t)
 	w = w.start(w.etcd, Config{Self: "original"})
 	w.consume("orders")
 	backup := w.backUpEtcd()
