@@ -15,11 +15,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// Two reasons for which a table waits.
-const (
-	conditionMoved = "another column now has a name that --where tests"
-	oldLeftover    = "it is left over from before the rules changed"
-)
+// conditionMoved is one reason for which a table waits.
+const conditionMoved = "another column now has a name that --where tests"
 
 // move is what a commit does to a table that it leaves in the store.
 type move struct {
@@ -120,7 +117,6 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	case before.table == nil:
 	case before.name == m.byName.name && m.byName.sent && !before.sent && isToolsTable(before.name):
 		unknown = cmp.Or(before.entry.Waits, "it has come to look like an earlier table of its name")
-	case before.name == m.byName.name && before.entry.Waits == oldLeftover && isTruncation(c) && len(m.lenders) == 0:
 	case before.name == m.byName.name:
 		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
 	case before.shadowOf == m.byName.name && isToolsSwap: // The one exception: nothing shows where its rows are from.
@@ -151,11 +147,6 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 		r.pass(r.under(recorded(self), self), c.After, entry, pairingOf(self.Id == c.After.Id))
 	}
 	m.heir = r.under(c.After, entry)
-}
-
-// isTruncation is false of a table with partitions, whose new id may also come with its rows.
-func isTruncation(c *fairfeedv1.TableChange) bool {
-	return c.Before.Id != c.After.Id && c.Before.Partitioning == nil && c.After.Partitioning == nil
 }
 
 // regainsColumn reports whether a flashback gives the table a column that its name would let out.
@@ -349,6 +340,8 @@ func (r *Rules) checkLoses(m move) error {
 	switch {
 	case m.holder.sent && !m.before.sent && r.spec.StopsAtSwaps:
 		return m.byName.errorf("another table has been swapped in under its name; %s%s to send that one", remedy, tableFlag("--add-table", m.byName.name))
+	case m.holder.sent && !m.byName.sent:
+		return errLeaves(m.byName.name, m.byName.name, "")
 	case r.isMissed(m) && !m.byName.sent && (!r.spec.DropsRenamed || m.before.name == m.byName.name):
 		return errLeaves(m.before.name, m.byName.name, "")
 	}

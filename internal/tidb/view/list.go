@@ -217,6 +217,8 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 	// A tool's table has its original's terms, whatever an earlier table has left under its name.
 	entry := terms(cmp.Or(own, noEntry))
 	entry.Waits = cmp.Or(entry.Waits, original.Waits)
+	// Only its id tells a leftover from a table that was created under such a name, and may have any rows.
+	entry.IsLeftover = entry.IsLeftover || original.Id == table.Id && leftover.MatchString(name)
 	entry.ColumnsOf, entry.WhereOf = union(entry.ColumnsOf, original.ColumnsOf), union(entry.WhereOf, original.WhereOf)
 	for _, alias := range original.Aliases {
 		addAlias(entry, alias.Column, alias.As)
@@ -227,8 +229,13 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 // withholdsOriginalOf reports whether a tool would fill a table of that name with what the rules of that name would not withhold.
 func (r *Rules) withholdsOriginalOf(name tableName) bool {
 	return findOriginal(name, func(original tableName) bool {
-		return r.excludes(original) || !within(only(r.named(original), (*rule).narrows), r.named(name)) || narrowsMore(cmp.Or(r.list.byName[original], noEntry))
+		return r.withholdsMoreOf(original, name) || narrowsMore(cmp.Or(r.list.byName[original], noEntry))
 	}) != ""
+}
+
+// withholdsMoreOf reports whether the rules of one name withhold anything that those of another do not.
+func (r *Rules) withholdsMoreOf(name, other tableName) bool {
+	return r.excludes(name) || !within(only(r.named(name), (*rule).narrows), r.named(other))
 }
 
 func union(a, b []string) []string {
@@ -238,7 +245,7 @@ func union(a, b []string) []string {
 // terms returns a copy of all that an entry says of what is sent.
 func terms(entry *catalogv1.ListedTable) *catalogv1.ListedTable {
 	return &catalogv1.ListedTable{
-		Listed: entry.Listed, Waits: entry.Waits,
+		Listed: entry.Listed, Waits: entry.Waits, IsLeftover: entry.IsLeftover,
 		ColumnsOf: slices.Clone(entry.ColumnsOf), WhereOf: slices.Clone(entry.WhereOf), Aliases: slices.Clone(entry.Aliases),
 	}
 }

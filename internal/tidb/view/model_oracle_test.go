@@ -21,7 +21,8 @@ import (
 //   - SQL copies it into a table whose name was listed or is permitted, or into the shadow table of such a table.
 //     The copy that an online schema change makes of its own table does not count.
 //   - A command prints the table that has it, and then sends it. If the command answers a stop, and says so, that counts from the stop,
-//     but not for a value that has come from a withheld table. After lost history, printing excuses only what SQL has copied.
+//     but not for a value that has come from a withheld table. After lost history, printing excuses only what SQL has copied,
+//     and a table or column that has had a withheld name only in between.
 //   - The rule goes.
 //
 // Nothing permitted is missing. A value is owed at a time if a stream that kept up got it then, or if that was before the create,
@@ -92,7 +93,7 @@ func (r modelRules) follows(name string) (follows bool) {
 // withholds returns the kinds of rules that do so.
 func (r modelRules) withholds(at place) (kinds []string) {
 	excludes := func(rule string) bool { return rule[0] == '!' && matches(rule[1:], at.table) }
-	if slices.ContainsFunc(r.Tables, excludes) && !r.follows(at.table) && (!isModelTools(at.table) || slices.Contains(r.Tables, "!"+at.table)) {
+	if slices.ContainsFunc(r.Tables, excludes) && !r.follows(at.table) {
 		kinds = append(kinds, "table")
 	}
 	var lists [][]string
@@ -123,9 +124,11 @@ func (r modelRules) needsList() bool {
 		slices.ContainsFunc(slices.Concat(r.Columns, r.Where), func(rule string) bool { return !strings.HasSuffix(rule, ": *") })
 }
 
-var modelToolsName = regexp.MustCompile(`\._\w+_(new|old|gho|del)$`)
+var modelToolsName, modelShadowName = regexp.MustCompile(`\._\w+_(new|old|gho|del)$`), regexp.MustCompile(`\._(\w+)_(?:new|gho)$`)
 
-func isModelTools(name string) bool { return modelToolsName.MatchString(name) }
+func isModelTools(name string) bool {
+	return strings.Contains(name, "._") && modelToolsName.MatchString(name)
+}
 
 func (r modelRules) admits(name string) bool {
 	return slices.ContainsFunc(r.NewTables, func(rule string) bool { return matches(rule, name) && (rule != "*.*" || r.follows(name)) })
@@ -147,7 +150,13 @@ func (m *model) isSecret(value int64, ts uint64) bool {
 }
 
 // mark notes where the values stand now.
-func (m *model) mark() { m.markAfter(m.spec) }
+func (m *model) mark() {
+	if m.states[m.now()].what == "swap" && m.markedTS < m.now() {
+		m.markSwap()
+	}
+	m.markedTS = m.now()
+	m.markAfter(m.spec)
+}
 
 // markAfter is mark for rules that have just replaced former ones.
 func (m *model) markAfter(former modelRules) {
@@ -160,11 +169,12 @@ func (m *model) markAfter(former modelRules) {
 			if what := m.states[m.now()].what; (what == "exchange" || what == "swap") && m.findLife(m.now()-1, v.life) != nil {
 				lender := m.findLife(m.now()-1, v.life)
 				at := place{table: lender.fullName(), column: column, tenant: tenant}
-				if at.table != t.fullName() && !m.grantedLives[lender.life] && !isModelTools(at.table) {
+				stoodIn := m.swappedInTS[t.life] == m.now() && !slices.Contains(m.spec.Tables, "!"+at.table)
+				if at.table != t.fullName() && !m.grantedLives[lender.life] && !stoodIn {
 					v.lender, v.leftTS = at, m.now()
 				}
 				kinds := m.spec.withholds(at)
-				if v.life != t.life && len(kinds) > 0 || lender.fullName() != t.fullName() && slices.Contains(kinds, "table") && !m.grantedLives[t.life] {
+				if v.life != t.life && len(kinds) > 0 || lender.fullName() != t.fullName() && slices.Contains(kinds, "table") && !m.grantedLives[t.life] && !stoodIn {
 					v.lentTS = m.now()
 				}
 			}
@@ -182,12 +192,32 @@ func (m *model) markAfter(former modelRules) {
 				}
 			}
 		})
-		if m.grantedLives[t.life] = m.grantedLives[t.life] || m.isGranted(t.fullName()); m.grantedLives[t.life] {
-			m.granted[t.fullName()] = true
-		}
+		m.grantedLives[t.life] = m.mayTake(t)
 	}
-	for _, v := range m.values {
-		v.release(m.now(), func(at place) bool { return at.copiedTo != "" && m.mayTake(at.copiedTo) })
+}
+
+// markSwap looks for a shadow table that replaces its original. A pattern for tools' tables says nothing of its rows then.
+// If the original gets a leftover's name, that is a tool's swap, and what SQL has copied into the shadow table counts as copied there.
+func (m *model) markSwap() {
+	for _, shadow := range m.states[m.now()-1].tables {
+		name := modelShadowName.ReplaceAllString(shadow.fullName(), ".$1")
+		i := slices.IndexFunc(m.states[m.now()-1].tables, func(t *modelTable) bool { return t.fullName() == name })
+		if name == shadow.fullName() || i < 0 || m.find(name) == nil || m.find(name).life != shadow.life {
+			continue
+		}
+		original, isPublic := m.states[m.now()-1].tables[i], false
+		m.swappedInTS[shadow.life] = m.now()
+		if aside := m.findLife(m.now(), original.life).fullName(); isModelTools(aside) && !modelShadowName.MatchString(aside) {
+			isPublic = m.mayTake(original) && !m.spec.StopsAtSwaps
+			m.grantedLives[shadow.life] = m.grantedLives[shadow.life] || m.mayTake(original)
+			original.cells(func(_ string, _, value int64) { m.values[value].movedTS = m.now() })
+		}
+		shadow.cells(func(_ string, _, value int64) {
+			m.values[value].release(m.now(), func(at place) bool {
+				isByPattern := at.table == shadow.fullName() && at.rule == "table" && at.copiedTo == "" && !slices.Contains(m.spec.Tables, "!"+at.table)
+				return isByPattern || isPublic && at.copiedTo == shadow.fullName()
+			})
+		})
 	}
 }
 
@@ -219,26 +249,33 @@ func (m *model) markPast(former modelRules) {
 			})
 		}
 	}
-	lastNames, isFirst := make(map[string]string), !slices.ContainsFunc(m.specs[:len(m.specs)-1], modelRules.needsList)
+	type columnKey struct {
+		life    int64
+		comment string
+	}
+	lastNames, isFirst := make(map[columnKey]string), !slices.ContainsFunc(m.specs[:len(m.specs)-1], modelRules.needsList)
 	for ts := m.now(); ts >= m.horizon; ts-- {
 		for _, t := range m.states[ts].tables {
 			for _, column := range t.ownColumns() {
-				lastNames[fmt.Sprint(t.life, column.Comment)] = cmp.Or(lastNames[fmt.Sprint(t.life, column.Comment)], column.Name)
+				lastNames[columnKey{t.life, column.Comment}] = cmp.Or(lastNames[columnKey{t.life, column.Comment}], column.Name)
 			}
 			if ts == m.now() {
 				continue
 			}
 			now := m.findLife(m.now(), t.life)
-			for life := t.life; (now == nil || isModelTools(now.fullName())) && m.heirs[life] != 0 && m.flashbackTS <= ts && !isModelTools(t.fullName()); life = m.heirs[life] {
+			if slices.ContainsFunc(m.undone[t.life], func(times [2]uint64) bool { return times[0] < ts && ts < times[1] }) {
+				now = nil
+			}
+			for life := t.life; (now == nil || isModelTools(now.fullName())) && m.swappedInTS[m.heirs[life]] > ts && m.flashbackTS <= ts && !isModelTools(t.fullName()); life = m.heirs[life] {
 				now = m.findLife(m.now(), m.heirs[life])
 			}
 			t.cells(func(column string, tenant, value int64) {
 				at := place{table: t.fullName(), column: column, tenant: tenant}
 				// A list or a condition means the columns that have those names now.
 				isSecret := slices.ContainsFunc(newly(at), func(kind string) bool { return kind == "table" || kind == "column" || m.oddTS[t.life] <= ts })
-				if !isSecret && now != nil && !m.movesTenant && !isModelTools(now.fullName()) {
+				if !isSecret && now != nil && !m.movesTenant && (m.heirs[now.life] == 0 || !isModelTools(now.fullName())) {
 					same := t.column(column).Comment
-					last := cmp.Or(lastNames[fmt.Sprint(now.life, same)], lastNames[fmt.Sprint(t.life, same)])
+					last := cmp.Or(lastNames[columnKey{now.life, same}], lastNames[columnKey{t.life, same}])
 					isSecret = len(newly(place{table: now.fullName(), column: last, tenant: tenant})) > 0
 				}
 				// The first rule that withholds also does so for a copy that has gone before any command could list it.
@@ -265,14 +302,9 @@ func (m *model) isUnseen(t *modelTable, ts uint64) bool {
 	return m.find(t.fullName()) == nil && !m.spec.permits(t.fullName())
 }
 
-func (m *model) isGranted(name string) bool { return m.granted[name] || m.spec.permits(name) }
-
-var modelShadows = strings.NewReplacer("_a_new", "a", "_users_gho", "users")
-
-// mayTake reports whether SQL makes a value public by copying it to a table of that name.
-func (m *model) mayTake(name string) bool {
-	original, isLeftover := strings.CutSuffix(name, "._users_del")
-	return m.isGranted(name) || isLeftover && m.spec.admits(original+".users") || !m.spec.StopsAtSwaps && m.isGranted(modelShadows.Replace(name))
+// mayTake reports whether SQL makes a value public by copying it to a table.
+func (m *model) mayTake(t *modelTable) bool {
+	return m.grantedLives[t.life] || m.granted[t.fullName()] || m.spec.permits(t.fullName())
 }
 
 func printedName(line string) string {
@@ -280,7 +312,7 @@ func printedName(line string) string {
 }
 
 // publish makes public what a command has printed. The stream had got as far as from, and goes on at to.
-func (m *model) publish(resolved Resolution, from, to uint64) {
+func (m *model) publish(former modelRules, resolved Resolution, from, to uint64) {
 	shown, since := m.shownNow(), m.now()
 	if resolved.HistoryLost { // An administrator confirms the tables for the whole replay.
 		since = to
@@ -301,9 +333,12 @@ func (m *model) publish(resolved Resolution, from, to uint64) {
 			fallthrough
 		default:
 			m.grantedLives[t.life] = true
-			t.cells(func(_ string, _, value int64) {
-				if shown[value] { // A seek names nothing. After lost history it cannot know of copies, but must know all else.
-					m.values[value].release(since, func(at place) bool { return !resolved.HistoryLost || at.copiedTo != "" })
+			t.cells(func(column string, tenant, value int64) {
+				if shown[value] { // A seek names nothing. After lost history it must know all that ids can show.
+					isAsItWas := resolved.HistoryLost && m.wasOpen(former, t, column, tenant)
+					m.values[value].release(since, func(at place) bool {
+						return !resolved.HistoryLost || at.copiedTo != "" || isAsItWas && at.since > former.ts
+					})
 				}
 			})
 		}
@@ -311,6 +346,18 @@ func (m *model) publish(resolved Resolution, from, to uint64) {
 	for _, v := range m.values { // A later rule of that kind is another.
 		v.release(m.now(), func(at place) bool { return !slices.Contains(m.spec.withholds(at), at.rule) })
 	}
+}
+
+// wasOpen reports whether a table had just its present ids at a former command, and nothing withheld one of its cells then.
+func (m *model) wasOpen(former modelRules, t *modelTable, column string, tenant int64) bool {
+	then := m.findLife(former.ts, t.life)
+	if then == nil || then.Id != t.Id || !within(schema.PhysicalIDs(t.Table), schema.PhysicalIDs(then.Table)) {
+		return false
+	}
+	if i := slices.IndexFunc(then.Columns, func(c *fairfeedv1.Column) bool { return sameID(c, t.column(column)) }); i >= 0 {
+		column = then.Columns[i].Name
+	}
+	return len(former.withholds(place{table: then.fullName(), column: column, tenant: tenant})) == 0
 }
 
 // publishSinceStop takes the values that have come to a table, or to its name, behind a stop.
@@ -342,6 +389,35 @@ func (m *model) observe() {
 		}
 		m.observedTS++
 		m.checkPresent(m.observedTS)
+		m.checkRenamedColumns(m.observedTS)
+	}
+}
+
+// checkRenamedColumns fails if a stream passes a commit by which a copy loses a column, just because no list has its new name.
+func (m *model) checkRenamedColumns(ts uint64) {
+	for _, t := range m.states[ts].tables {
+		if len(m.states[ts].step.Changes) == 0 || !m.sentLives[t.life] {
+			continue
+		}
+		had := make(map[*modelValue]string)
+		for _, was := range m.states[ts-1].tables {
+			if was.life == t.life || m.heirs[was.life] == t.life && was.fullName() == t.fullName() {
+				was.cells(func(column string, _, value int64) {
+					if m.owed[[2]uint64{ts - 1, uint64(value)}] {
+						had[m.values[value]] = column
+					}
+				})
+			}
+		}
+		t.cells(func(column string, tenant, value int64) {
+			former := had[m.values[value]]
+			if m.states[ts].what == "swap" {
+				former = cmp.Or(former, had[m.values[value].original])
+			}
+			if former != "" && t.column(former) == nil && slices.Equal(m.spec.withholds(place{table: t.fullName(), column: column, tenant: tenant}), []string{"list"}) {
+				m.failf("at %d, the copy loses %s.%s with no stop", ts, t.fullName(), column)
+			}
+		})
 	}
 }
 
@@ -361,11 +437,10 @@ func (m *model) isOrdinary(ts uint64) bool {
 // checkStop fails if a stream stops for no reason.
 func (m *model) checkStop(ts uint64, stop error) {
 	changes, isPlain := m.states[ts].step.Changes, len(m.statusAt(ts-1).Inherited) == 0
-	leaves, hasRules, isTools := false, strings.Contains(fmt.Sprint(m.spec.Columns), "!t*"), false // That leaves out tenant too.
+	leaves, hasRules := false, strings.Contains(fmt.Sprint(m.spec.Columns), "!t*") // That leaves out tenant too.
 	for _, c := range changes {
 		for _, table := range []*fairfeedv1.Table{c.Before, c.After} {
 			name := table.GetDatabase() + "." + table.GetName()
-			isTools = isTools || isModelTools(name)
 			hasRules = hasRules || !m.sentLives[m.lifeOf(table, ts)] || slices.ContainsFunc(table.GetColumns(), func(column *fairfeedv1.Column) bool {
 				return len(m.spec.withholds(place{table: name, column: column.Name})) > 0
 			})
@@ -373,10 +448,23 @@ func (m *model) checkStop(ts uint64, stop error) {
 		leaves = leaves || c.Before != nil && c.After != nil && nameOf(c.Before) != nameOf(c.After)
 	}
 	switch what := m.states[ts].what; {
-	case m.isOrdinary(ts) && (!isTools || what != "truncate" && what != "repartition"),
-		what == "alter" && isPlain && !hasRules && !isTools,
+	case m.isOrdinary(ts) && !m.passesForAToolsCopy(ts),
+		what == "alter" && isPlain && !hasRules,
 		!m.spec.needsList() && !leaves && !m.rules.Narrows() && !m.spec.StopsAtSwaps:
 		m.failf("at %d, it stops for no reason: %v", ts, stop)
+	}
+}
+
+// passesForAToolsCopy reports whether a table gets a new id, and is then just what a tool would have created, to a stream that opens later.
+// That matters if it is not sent, and has a shadow table's name. Or if it is sent, and a DDL has narrowed the table that a tool would mean.
+func (m *model) passesForAToolsCopy(ts uint64) bool {
+	switch c := m.states[ts].step.Changes[0]; {
+	case c.Before == nil || c.After == nil || c.Before.Id == c.After.Id || !isModelTools("."+c.After.Name):
+		return false
+	case m.sentLives[m.lifeOf(c.Before, ts)]:
+		return findOriginal(nameOf(c.After), func(name tableName) bool { return narrowsMore(cmp.Or(m.rules.list.byName[name], noEntry)) }) != ""
+	default:
+		return modelShadowName.MatchString("." + c.After.Name)
 	}
 }
 
@@ -433,7 +521,9 @@ func (m *model) checkPresent(ts uint64) {
 		isDue := m.spec.follows(name) && m.oddTS[t.life] == 0 && (m.sentLives[t.life] || isNew && m.spec.permits(name) && !m.hasWaited[name])
 		waits := slices.ContainsFunc(status.Waiting, func(w Waiting) bool { return w.Database+"."+w.Name == name })
 		switch m.sentLives[t.life] = stream.Shows(ids[0]); {
-		case m.sentLives[t.life] || !m.spec.follows(name):
+		case m.sentLives[t.life]:
+			m.granted[name] = true
+		case !m.spec.follows(name):
 		case isDue:
 			m.failf("at %d, it does not send %s", ts, name)
 		case !waits && (!isModelTools(name) || !slices.Contains(status.Shadows, name)):
@@ -507,8 +597,8 @@ func (m *model) checkRead(ts uint64, t *modelTable, shown []int64, skipped map[s
 			if max(skipped[name], skipped[name+"."+column], skipped[someRows+name], m.narrowedTS[t.life]) <= ts {
 				m.failf("at %d, %s.%s is left out in silence", ts, name, column)
 			}
-			// A table that has lost a column may have been a copy, and so may one with a tool's name.
-			if m.oddTS[t.life] == 0 && max(m.lostTS, m.narrowedTS[t.life]) <= ts && !isModelTools(name) && (skipped[name] <= ts || m.droppedColumnTS[t.life] <= ts) {
+			// A table that has lost a column may have been a copy.
+			if m.oddTS[t.life] == 0 && max(m.lostTS, m.narrowedTS[t.life]) <= ts && (skipped[name] <= ts || m.droppedColumnTS[t.life] <= ts) {
 				m.failf("at %d, %s.%s is left out for no reason", ts, name, column)
 			}
 		}

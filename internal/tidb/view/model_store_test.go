@@ -34,14 +34,21 @@ type modelTable struct {
 	// life is the same through its DDLs.
 	life       int64
 	lastColumn int64
-	rows       map[int64][]modelRow // by physical id
+	// name is set once it is committed.
+	name string
+	rows map[int64][]modelRow // by physical id
 }
 
 func (t *modelTable) clone() *modelTable {
-	return &modelTable{proto.CloneOf(t.Table), t.life, t.lastColumn, maps.Clone(t.rows)}
+	return &modelTable{proto.CloneOf(t.Table), t.life, t.lastColumn, "", maps.Clone(t.rows)}
 }
 
-func (t *modelTable) fullName() string { return t.Database + "." + t.Name }
+func (t *modelTable) fullName() string {
+	if t.name != "" {
+		return t.name
+	}
+	return t.Database + "." + t.Name
+}
 
 // generatedName is that of a stored column which repeats the values of another. It is a table's last.
 const generatedName = "g"
@@ -123,10 +130,12 @@ type modelStore struct {
 	// The last flashback came at flashbackTS, and went to restoredTS. flashbacks has the times of all.
 	flashbackTS, restoredTS uint64
 	flashbacks              map[uint64]bool
+	// undone has by life the times between which it was a table that a flashback has dropped, with neither the id nor the name that came back.
+	undone map[int64][][2]uint64
 	// By life: when a table last had a DDL that moves values to other names or tables, or drops it, and when it last lost a column.
 	oddTS, droppedColumnTS map[int64]uint64
 	// movesTenant lets DDLs give that name to another column.
-	movesTenant, isRich bool
+	movesTenant, isRich, staysClose bool
 	// leftOut has a bit for each kind of step, DDL and rule that this history seldom has.
 	leftOut [3]uint64
 }
@@ -150,6 +159,21 @@ func pick[T any](s *modelStore, all []T) T { return all[s.IntN(len(all))] }
 func (s *modelStore) now() uint64 { return uint64(len(s.states) - 1) }
 
 func (s *modelStore) tables() []*modelTable { return s.states[s.now()].tables }
+
+func (s *modelStore) pickTable() *modelTable {
+	var recent []*modelTable
+	for ts := s.now(); s.staysClose && ts > 0 && len(recent) < 3; ts-- {
+		for _, c := range s.states[ts].step.Changes {
+			if t := s.find(c.After.GetDatabase() + "." + c.After.GetName()); t != nil {
+				recent = append(recent, t)
+			}
+		}
+	}
+	if len(recent) == 0 || s.IntN(4) == 0 {
+		recent = s.tables()
+	}
+	return pick(s, recent)
+}
 
 func (s *modelStore) newID() int64 {
 	s.lastID++
@@ -201,6 +225,7 @@ func (s *modelStore) commitAll(what string, tables []*modelTable) {
 	slices.SortFunc(tables, func(a, b *modelTable) int { return int(a.Id - b.Id) })
 	for _, t := range tables {
 		c := &fairfeedv1.TableChange{After: t.Table}
+		t.name = t.fullName()
 		i := slices.IndexFunc(went, func(old *modelTable) bool { return old.Id == t.Id })
 		if i < 0 {
 			i = slices.IndexFunc(went, func(old *modelTable) bool {
@@ -211,7 +236,7 @@ func (s *modelStore) commitAll(what string, tables []*modelTable) {
 			c.Before, c.Replaced = went[i].Table, what == "flashback"
 			went = slices.Delete(went, i, i+1)
 		}
-		if c.Snapshot = i < 0 && what != "create"; !proto.Equal(c.Before, c.After) {
+		if c.Snapshot = i < 0 && what != "create"; c.Before != c.After && !proto.Equal(c.Before, c.After) {
 			step.Changes = append(step.Changes, c)
 		}
 	}
@@ -355,7 +380,7 @@ func (s *modelStore) exchange(partitioned, whole *modelTable) {
 
 // ddl makes one that copies no value.
 func (s *modelStore) ddl() {
-	t, other := pick(s, s.tables()), pick(s, s.tables())
+	t, other := s.pickTable(), pick(s, s.tables())
 	a, b := t.clone(), other.clone()
 	switch s.drawKind(ofDDL, 16) {
 	case 0:
@@ -388,9 +413,7 @@ func (s *modelStore) ddl() {
 			s.commit("add partition", nil, a)
 		}
 	case 11:
-		s.flashbackTS, s.restoredTS = s.now()+1, uint64(max(int(s.now())-1-s.IntN(6), 1))
-		s.flashbacks[s.flashbackTS] = true
-		s.commitAll("flashback", slices.Clone(s.states[s.restoredTS].tables))
+		s.flashback(uint64(max(int(s.now())-1-s.IntN(6), 1)))
 	default:
 		for _, other := range s.tables() {
 			if now := s.now(); s.IntN(4) > 0 {
@@ -401,6 +424,18 @@ func (s *modelStore) ddl() {
 					return
 				}
 			}
+		}
+	}
+}
+
+func (s *modelStore) flashback(ts uint64) {
+	s.flashbackTS, s.restoredTS, s.flashbacks[s.now()+1] = s.now()+1, ts, true
+	before := s.tables()
+	s.commitAll("flashback", slices.Clone(s.states[ts].tables))
+	for _, t := range before {
+		now := s.findLife(s.now(), t.life)
+		if now != nil && now.Id != t.Id && !slices.ContainsFunc(s.states[s.now()].step.Changes, func(c *fairfeedv1.TableChange) bool { return c.Before == t.Table && c.After == now.Table }) {
+			s.undone[t.life] = append(s.undone[t.life], [2]uint64{ts, s.now()})
 		}
 	}
 }

@@ -35,6 +35,8 @@ const (
 	firstRichSeed = 200_000_000
 	// From firstToolsSeed on, tools use all their names for a leftover, gh-ost keeps columns' ids, and an answer may withhold a table too.
 	firstToolsSeed = 300_000_000
+	// From firstCloseSeed on, most DDLs and rules concern a table that the last few DDLs have.
+	firstCloseSeed = 400_000_000
 )
 
 const stepsPerHistory, modelTimestamp = 40, "_20270110200000"
@@ -66,6 +68,8 @@ type model struct {
 	narrowedTS map[int64]uint64
 	// heirs has by life the table that a tool has put in one's place.
 	heirs map[int64]int64
+	// swappedInTS has by life when a table last replaced its original, as a shadow table.
+	swappedInTS map[int64]uint64
 
 	spec  modelRules
 	specs []modelRules
@@ -73,8 +77,8 @@ type model struct {
 	// The stream is at position, and one that keeps up at observedTS. The store has its history from horizon on.
 	position, observedTS, horizon uint64
 	// seekTS is the time of the last seek, and lostTS of the last command after lost history.
-	seekTS, lostTS uint64
-	counts         map[string]int
+	seekTS, lostTS, markedTS uint64
+	counts                   map[string]int
 	// lag is how many of ten reads do not happen.
 	lag            int
 	listsGenerated bool
@@ -106,13 +110,16 @@ func (m *model) skips() bool {
 
 // fill writes rows, with new values or else with copies of another table's.
 func (m *model) fill(t, source *modelTable, isTools bool) {
+	m.fillPartition(t, pick(&m.modelStore, schema.PhysicalIDs(t.Table)), source, isTools)
+}
+
+func (m *model) fillPartition(t *modelTable, id int64, source *modelTable, isTools bool) {
 	t, what := t.clone(), "write "+t.fullName()
-	id := pick(&m.modelStore, schema.PhysicalIDs(t.Table))
 	rows, columns := []modelRow{{tenant: 1}, {tenant: 2}}, t.ownColumns()
 	if source != nil {
 		rows, what = source.rows[schema.PhysicalIDs(source.Table)[0]], what+" from "+source.fullName()
 	}
-	isPublic := !isTools && m.mayTake(t.fullName())
+	isPublic := !isTools && m.mayTake(t)
 	for _, from := range rows[:min(len(rows), 4)] {
 		r := modelRow{from.tenant, make(map[int64]int64)}
 		if source != nil {
@@ -172,7 +179,7 @@ func (m *model) create(like *modelTable, name string) *modelTable {
 
 // onlineAlter does as pt-online-schema-change and gh-ost. One that only adds a column must stop no stream.
 func (m *model) onlineAlter() {
-	t, suffixes := pick(&m.modelStore, m.tables()), pick(&m.modelStore, [][2]string{{"_new", "_old"}, {"_gho", "_del"}})
+	t, suffixes := m.pickTable(), pick(&m.modelStore, [][2]string{{"_new", "_old"}, {"_gho", "_del"}})
 	shadowName, oldName := t.Database+"._"+t.Name+suffixes[0], "_"+t.Name+suffixes[1]
 	if m.seed >= firstToolsSeed && m.IntN(2) == 0 {
 		oldName = map[string]string{"_old": "_" + oldName, "_del": "_" + t.Name + modelTimestamp + "_del"}[suffixes[1]]
@@ -224,13 +231,18 @@ func (m *model) play() {
 	case 4:
 		m.clean(pick(&m.modelStore, m.tables()))
 	default:
-		if m.ddl(); m.flashbackTS > before { // It undoes the later moves, and writes the deleted rows again.
-			for _, v := range m.values {
-				v.movedTS = m.now()
-				v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted })
-			}
+		if m.ddl(); m.flashbackTS > before {
+			m.markFlashback()
 		}
 		m.mark()
+	}
+}
+
+// markFlashback undoes the later moves. The deleted rows are written again.
+func (m *model) markFlashback() {
+	for _, v := range m.values {
+		v.movedTS = m.now()
+		v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted })
 	}
 }
 
@@ -280,6 +292,7 @@ func (m *model) statusAt(ts uint64) Status {
 func (m *model) shown(stream *Stream, t *modelTable, ids []int64) (values []int64) {
 	var encoded []byte
 	for _, id := range ids {
+		var values [][]byte
 		for _, r := range t.rows[id] {
 			value := binary.AppendVarint(append(binary.AppendVarint([]byte{8, 2, 8, 2, 8}, tenantID), 8), r.tenant)
 			for _, column := range t.Columns[firstColumnID-1:] {
@@ -289,21 +302,33 @@ func (m *model) shown(stream *Stream, t *modelTable, ids []int64) (values []int6
 				}
 				value = binary.AppendVarint(append(binary.AppendVarint(append(value, 8), column.Id), 8), r.values[source.Id])
 			}
-			key := []byte(row.Range(id).Start + "\x80\x00\x00\x00\x00\x00\x00\x01")
-			encoded = change.Append(encoded, &change.Change{Key: key, Value: value, Op: fairfeedv1.Change_PUT})
+			values = append(values, value)
+		}
+		key := []byte(row.Range(id).Start + "\x80\x00\x00\x00\x00\x00\x00\x01")
+		for i, value := range values { // Each row is also what an update replaces.
+			encoded = change.Append(encoded, &change.Change{Key: key, Value: value, PreviousValue: values[(i+1)%len(values)], Op: fairfeedv1.Change_PUT})
 		}
 	}
 	narrowed, err := stream.Narrow(encoded)
 	if err != nil {
 		m.failf("%v", err)
 	}
+	var previous []int64
 	for c := range change.All(narrowed) {
-		for rest := c.Value; len(rest) > 1; {
-			column, n := binary.Varint(rest[1:])
-			value, size := binary.Varint(rest[n+2:])
-			if rest = rest[n+2+size:]; column >= firstColumnID && value != 0 {
-				values = append(values, value)
-			}
+		values, previous = appendValues(values, c.Value), appendValues(previous, c.PreviousValue)
+	}
+	if !within(previous, values) || !within(values, previous) {
+		m.failf("%s sends the values %d, and as previous ones %d", t.fullName(), values, previous)
+	}
+	return values
+}
+
+func appendValues(values []int64, row []byte) []int64 {
+	for len(row) > 1 {
+		column, n := binary.Varint(row[1:])
+		value, size := binary.Varint(row[n+2:])
+		if row = row[n+2+size:]; column >= firstColumnID && value != 0 {
+			values = append(values, value)
 		}
 	}
 	return values
@@ -488,14 +513,14 @@ func (m *model) command(given Spec, from uint64) error {
 		m.checkPrinted(sent, resolved, isSeek)
 	}
 	for _, line := range resolved.LeftOut {
-		if t := m.find(printedName(line)); t != nil && strings.Contains(line, ": the ") {
+		if t := m.find(printedName(line)); t != nil && (strings.Contains(line, ": the ") || command.Former == nil && strings.HasSuffix(line, "a tool's name")) {
 			m.narrowedTS[t.life] = m.now()
 		}
 	}
 	if isSeek {
 		m.seekTS = m.now()
 	}
-	m.publish(resolved, m.position, from)
+	m.publish(former, resolved, max(m.position, command.CheckedTS), from)
 	m.markAfter(former)
 	m.markPast(former)
 	if command.Former != nil && start <= command.CheckedTS {
@@ -543,7 +568,7 @@ func near(trail Trail, all ...*Rules) Trail {
 
 func (m *model) drawRules() (given Spec) {
 	s := &m.modelStore
-	table := pick(s, m.tables())
+	table := m.pickTable()
 	if m.isRich && m.IntN(4) == 0 { // It may name what has since been renamed or dropped.
 		table = pick(s, m.states[m.now()-m.Uint64N(min(m.now(), 6))].tables)
 	}
@@ -590,8 +615,7 @@ var (
 const noColumns = "--columns leaves it none"
 
 // mend does as an error says, and as those of the commands do, until one succeeds.
-func (m *model) mend(problem error) {
-	var given Spec
+func (m *model) mend(given Spec, problem error) {
 	var answers []string // Each such error must name all the tables that have left.
 	if m.seed >= firstToolsSeed && m.IntN(2) == 0 {
 		given.Tables = []string{"!" + pick(&m.modelStore, m.tables()).fullName()}
@@ -626,7 +650,8 @@ func (m *model) mend(problem error) {
 		whole := given
 		whole.Tables = filter.Append(given.Tables, answers)
 		whole.Columns = slices.DeleteFunc(slices.Clone(given.Columns), func(rule string) bool {
-			return slices.Contains(whole.Tables, "-"+printedName(rule)) && !slices.Contains(m.spec.Columns, rule)
+			name, _, _ := strings.Cut(rule, ":")
+			return (slices.Contains(whole.Tables, "-"+name) || slices.Contains(whole.Tables, "!"+name)) && !slices.Contains(m.spec.Columns, rule)
 		})
 		if problem = m.command(whole, m.position); problem == nil {
 			return
@@ -635,8 +660,21 @@ func (m *model) mend(problem error) {
 	m.failf("no remedy works")
 }
 
+// subscribe is a create that does as its refusals say.
+func (m *model) subscribe(given Spec, from uint64) {
+	m.rules, m.position = nil, m.now()
+	for err := m.command(given, from); err != nil; err = m.command(given, m.now()) {
+		advice := advisedColumn.FindStringSubmatch(err.Error())
+		if advice == nil {
+			given.Columns, given.Where = nil, nil
+			given.Tables = filter.Append(given.Tables, slices.DeleteFunc(slices.Clone(given.Tables), func(rule string) bool { return rule[0] != '!' }))
+			continue
+		}
+		given.Tables = append(given.Tables, advice[1]+"."+advice[2])
+	}
+}
+
 func (m *model) run() {
-	m.states, m.values, m.rules, m.horizon = make([]modelState, 1), []*modelValue{{}}, new(Rules), 1
 	for _, name := range []string{"shop.cards", "shop.users", "shop.a"} {
 		m.fill(m.create(nil, name), nil, false)
 	}
@@ -656,16 +694,7 @@ func (m *model) run() {
 		given.Where = Merge(nil, append(given.Where, more.Where...))
 	}
 	m.spec.Spec = Spec{StopsAtSwaps: m.IntN(4) == 0, DropsRenamed: m.IntN(6) == 0}
-	m.rules, m.position, m.horizon = nil, m.now(), 1
-	for err := m.command(given, m.now()-m.Uint64N(3)); err != nil; err = m.command(given, m.now()) {
-		advice := advisedColumn.FindStringSubmatch(err.Error())
-		if advice == nil {
-			given.Columns, given.Where = nil, nil
-			given.Tables = filter.Append(given.Tables, slices.DeleteFunc(slices.Clone(given.Tables), func(rule string) bool { return rule[0] != '!' }))
-			continue
-		}
-		given.Tables = append(given.Tables, advice[1]+"."+advice[2])
-	}
+	m.subscribe(given, m.now()-m.Uint64N(3))
 	for range stepsPerHistory {
 		if m.skips() {
 			continue
@@ -693,7 +722,7 @@ func (m *model) run() {
 		default:
 			if err := m.readTo(m.now() - m.Uint64N(min(m.now()-m.position+1, 2))); err != nil {
 				m.log, m.counts["stops"] = append(m.log, fmt.Sprint("   stop at ", m.position, ": ", err)), m.counts["stops"]+1
-				m.mend(err)
+				m.mend(Spec{}, err)
 			}
 		}
 	}
@@ -701,10 +730,12 @@ func (m *model) run() {
 }
 
 // playScript returns how a history fails, if it does.
-func playScript(seed uint64, script *script, counts map[string]int) (failed failure) {
+func playScript(seed uint64, script *script, counts map[string]int, run func(*model)) (failed failure) {
 	m := &model{seed: seed, script: script, counts: counts, granted: make(map[string]bool), grantedLives: make(map[int64]bool)}
 	m.owed, m.answered, m.heirs = make(map[[2]uint64]bool), make(map[[2]uint64]string), make(map[int64]int64)
 	m.sentLives, m.hasWaited, m.narrowedTS = make(map[int64]bool), make(map[string]bool), make(map[int64]uint64)
+	m.states, m.values, m.rules, m.horizon = make([]modelState, 1), []*modelValue{{}}, new(Rules), 1
+	m.swappedInTS, m.undone, m.staysClose = make(map[int64]uint64), make(map[int64][][2]uint64), seed >= firstCloseSeed
 	m.oddTS, m.droppedColumnTS, m.flashbacks = make(map[int64]uint64), make(map[int64]uint64), make(map[uint64]bool)
 	m.source, m.movesTenant, m.isRich = rand.NewPCG(seed, 59), seed >= firstMovingSeed && seed < firstRichSeed, seed >= firstRichSeed
 	if m.Rand = rand.New(m.source); m.isRich {
@@ -719,14 +750,14 @@ func playScript(seed uint64, script *script, counts map[string]int) (failed fail
 			failed = failure{"panic", fmt.Sprintf("with -first-history %d -histories 1: %v\n%s\n%s", seed, problem, strings.Join(m.log, "\n"), debug.Stack())}
 		}
 	}()
-	m.run()
+	run(m)
 	return failure{}
 }
 
 // playHistory reports a failure with as few of its steps as will show it.
 func playHistory(t *testing.T, seed uint64, counts map[string]int) {
 	script := &script{skipped: make(map[int]bool)}
-	failed := playScript(seed, script, counts)
+	failed := playScript(seed, script, counts, (*model).run)
 	for shrinks := failed.kind != ""; shrinks; {
 		shrinks = false
 		for step := range slices.Backward(script.draws) {
@@ -734,7 +765,7 @@ func playHistory(t *testing.T, seed uint64, counts map[string]int) {
 				continue
 			}
 			script.skipped[step] = true
-			shorter := playScript(seed, script, make(map[string]int))
+			shorter := playScript(seed, script, make(map[string]int), (*model).run)
 			if script.skipped[step] = shorter.kind == failed.kind; script.skipped[step] {
 				failed, shrinks = shorter, true
 			}

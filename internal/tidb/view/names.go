@@ -3,7 +3,9 @@ package view
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -34,14 +36,15 @@ func tableFlag(option string, name tableName) string {
 
 // The tables of pt-online-schema-change (_t_new, _t_old, or either cut to 64 characters) and of gh-ost (the others).
 var (
-	toolsTable = regexp.MustCompile(`\x00_(?s:.*_(new|old|gho|ghc|ghk|del)|.{63})$`)
-	shadow     = regexp.MustCompile(`_(new|gho)$`)
-	leftover   = regexp.MustCompile(`\x00_(?s:.+)_(old|del)$`)
-	timestamp  = regexp.MustCompile(`_\d{14}(_del)$`) // gh-ost --timestamp-old-table
+	toolsEnds = []string{"_new", "_old", "_gho", "_ghc", "_ghk", "_del"}
+	shadow    = regexp.MustCompile(`_(new|gho)$`)
+	leftover  = regexp.MustCompile(`\x00_(?s:.+)_(old|del)$`)
+	timestamp = regexp.MustCompile(`_\d{14}(_del)$`) // gh-ost --timestamp-old-table
 )
 
 func isToolsTable(name tableName) bool {
-	return strings.Contains(name, "\x00_") && toolsTable.MatchString(name)
+	_, rest, isMarked := strings.Cut(name, "\x00_")
+	return isMarked && (utf8.RuneCountInString(rest) == 63 || slices.Contains(toolsEnds, rest[max(len(rest)-4, 0):]))
 }
 
 func isLeftoverOf(name, original tableName) bool {
@@ -78,9 +81,4 @@ func findOriginal(name tableName, fits func(tableName) bool) tableName {
 		return findOriginal(plain, fits)
 	}
 	return ""
-}
-
-// isSoleOriginal reports whether the name of a tool's table can stand for no other.
-func isSoleOriginal(original, name tableName) bool {
-	return findOriginal(name, func(other tableName) bool { return other != original }) == ""
 }

@@ -147,6 +147,7 @@ func TestACommandAnswersForAllThatACopyWouldLose(t *testing.T) {
 		"a copy of a dropped table":        {"", "> 1 t a b, > 2 u a b; 1 t a b >", "1 ||!shop.t", "every column of shop.t"},
 		"a name like a tool's stays":       {"", tools, "1 ||!shop.cards", "_t_old(y) t(a b)"},
 		"a tool's copy is asked for":       {"", "> 1 cards id c, > 2 _cards_new id x", "1 ||!shop.cards", "a tool's copy of shop.cards"},
+		"its original is yet to come":      {"", "> 1 t a, > 2 _cards_new id x", "1 ||!shop.c*", "a tool's copy of shop.cards"},
 		"a copy with a condition":          {"", "> 1 t a b, > 2 u a b", "1 |shop.t: a = 1;b = 0", "every column of shop.t"},
 		"a copy that counts as new":        {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.*", "every column of shop.t"},
 		"copies that a pattern names":      {"", "> 1 t a b, > 2 u a b", "1 ||!shop.t|shop.u*", "u(a b)"},
@@ -206,20 +207,25 @@ func TestOrdinaryDDLOfATableWithAToolsNameStopsNoStream(t *testing.T) {
 	)
 	// The first rules have sent all the tables, so the command lists them.
 	for name, c := range map[string]struct{ first, tables, rules, later, want string }{
-		"truncated":                   {"", tables, "||!shop.tmp*", "2 _t_new y > 4 _t_new y", "_load_new(z) _t_new(y) t(a b)"},
-		"altered and truncated":       {"", tables, "||!shop.tmp*", "3 _load_new z > 3 _load_new z x; 3 _load_new z x > 4 _load_new z x", "_load_new(z x) _t_new(y) t(a b)"},
-		"made anew":                   {"", tables, "||!shop.tmp*", "3 _load_new z >; > 4 _load_new x", "_load_new(x) _t_new(y) t(a b)"},
-		"used for an excluded table":  {"", tables, "||!shop.l*", "3 _load_new z >; > 4 load x; > 5 _load_new x", "_t_new(y) t(a b)"},
-		"a leftover is kept":          {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a; 1 _t_del a > 1 kept a", "kept(a) t(a)"},
-		"with its secret":             {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 kept a b", "stop"},
-		"a swap is undone":            {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
-		"disguised as a leftover":     {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "2 cards c > 2 _t_del c", "stop"},
-		"an unseen leftover":          {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
-		"a leftover with a timestamp": {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "_t_20270110200000_del") + "> 5 yard.w a", "t(a)"},
-		"a second leftover":           {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 yard.w a", "t(a)"},
-		"a second shadow table":       {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_gho", "__t_new") + "> 5 yard.w a", "t(a)"},
-		"that of an excluded table":   {"", "> 1 t a b", "||!shop.t|*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 u c", "u(c)"},
-		"that one, truncated":         {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
+		"truncated":                           {"", tables, "||!shop.tmp*", "2 _t_new y > 4 _t_new y", "_load_new(z) _t_new(y) t(a b)"},
+		"altered and truncated":               {"", tables, "||!shop.tmp*", "3 _load_new z > 3 _load_new z x; 3 _load_new z x > 4 _load_new z x", "_load_new(z x) _t_new(y) t(a b)"},
+		"made anew":                           {"", tables, "||!shop.tmp*", "3 _load_new z >; > 4 _load_new x", "_load_new(x) _t_new(y) t(a b)"},
+		"named beside an exclusion":           {"", tables, "||!shop.l*;shop._load_new", "3 _load_new z > 4 _load_new z", "_load_new(z) _t_new(y) t(a b)"},
+		"a leftover is kept":                  {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a; 1 _t_del a > 1 kept a", "kept(a) t(a)"},
+		"with its secret":                     {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 kept a b", "stop"},
+		"a swap is undone":                    {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
+		"disguised as a leftover":             {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "2 cards c > 2 _t_del c; 2 _t_del c > 2 kept c", "stop"},
+		"created as a leftover":               {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "> 3 _t_del c; 3 _t_del c > 3 kept c", "stop"},
+		"a leftover with a timestamp is kept": {"", "> 1 t a b", "||!shop.x*|*.*", strings.ReplaceAll(swap+"1 _t_del a b > 1 kept a b", "_t_del", "_t_20270110200000_del"), "kept(a b) t(a b)"},
+		"a second leftover is kept":           {"", "> 1 t a b", "||!shop.x*|*.*", strings.ReplaceAll(swap+"1 _t_del a b > 1 kept a b", "_t_del", "__t_old"), "kept(a b) t(a b)"},
+		"only backups are admitted":           {"", "> 1 t a b", "||!shop.x*|shop.k*", swap + "1 _t_del a b > 1 kept a b", "kept(a b) t(a b)"},
+		"a listed table's swap is undone":     {"", "> 1 t a b", "shop.t: !b", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
+		"an unseen leftover":                  {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
+		"a leftover with a timestamp":         {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "_t_20270110200000_del") + "> 5 yard.w a", "t(a)"},
+		"a second leftover":                   {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 yard.w a", "t(a)"},
+		"a second shadow table":               {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_gho", "__t_new") + "> 5 yard.w a", "t(a)"},
+		"that of an excluded table":           {"", "> 1 t a b", "||!shop.t|*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 u c", "u(c)"},
+		"that one, truncated":                 {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
 	} {
 		steps := stepsOf(c.tables + "; > 9 yard.v a; " + c.later) // The command comes at the second.
 		if got := copyAfter(must(played(c.first, steps[:1], "1 "+c.rules)), steps); got != c.want {
@@ -389,5 +395,24 @@ func TestANarrowingFindsTheColumnThatAToolHasRenamedAndNoOther(t *testing.T) {
 		if sent, _ := sentAt(must(played("||!shop._*", steps, "2 shop.t: !ssn||!shop._*")), steps, 2); sent != c.want {
 			t.Errorf("%s: it sends %q, want %q", name, sent, c.want)
 		}
+	}
+}
+
+func TestALeftoverStaysListedThroughACommandThatWithholdsNothingNew(t *testing.T) {
+	steps := stepsOf("> 1 t a b; > 2 _t_gho a b; 1 t a b > 1 _t_del a b, 2 _t_gho a b > 2 t a b; > 3 yard.v a; 1 _t_del a b > 1 kept a b")
+	for _, command := range []string{"3 ", "3 ||!shop.x*;yard.v|*.*"} {
+		if err := must(played("||!shop.x*|*.*", steps[:3], command)).Check(steps[4]); err != nil {
+			t.Errorf("after %q: %v", command, err)
+		}
+	}
+}
+
+// The last release could list a tool's name beside a withheld original, and no command has asked about that.
+func TestAToolDoesNotInheritAListedName(t *testing.T) {
+	steps := stepsOf("> 1 t a b, > 3 _load_new z; > 9 yard.v a; 3 _load_new z >; > 4 load x; > 5 _load_new x")
+	spec := specOf("||!shop.l*")
+	spec.List = must(played("", steps[:1], "1 ||!shop.tmp*")).spec.List
+	if got := copyAfter(must(Parse(spec)), steps); got != "t(a b)" {
+		t.Errorf("it sends %q", got)
 	}
 }

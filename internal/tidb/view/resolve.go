@@ -282,6 +282,10 @@ func (s *resolver) inherit(v *version, m move) {
 // Streams have checked those up to CheckedTS, but only as far as they concern the tables that are allowed.
 func (s *resolver) recall(v *version) {
 	former, isUnchecked := s.Former, s.start > s.CheckedTS
+	if isUnchecked && v.entry.IsLeftover {
+		v.entry = terms(v.entry)
+		v.entry.IsLeftover = false
+	}
 	now, self := former.under(v.table, v.entry), former.list.formerSelf(v.table)
 	if now.allowed && !isUnchecked || !former.Narrows() {
 		return
@@ -322,8 +326,9 @@ func (s *resolver) admit() error {
 		was := s.Former.under(v.table, v.entry)
 		v.entry = s.release(was)
 		is := s.rules.under(v.table, v.entry)
-		if is.leftoverOf != "" && (narrows || is.reveals(was) != "") { // Its name may not say whose rows it has.
-			v.entry.Waits = oldLeftover
+		// A new rule may mean a leftover's rows by names that only its successor has.
+		if v.entry.IsLeftover && (narrows || is.leftoverOf == "" || is.leftoverOf != was.leftoverOf || is.reveals(was) != "") {
+			v.entry.IsLeftover = false
 			is = s.rules.under(v.table, v.entry)
 		}
 		v.isTracked = v.isTracked || was.sent
@@ -345,7 +350,7 @@ func (s *resolver) admit() error {
 		s.copies.add(s.rules, was, is, s.Former.bars(is.name), true)
 	}
 	const mostAsked = 10 // One command must answer them all.
-	return cmp.Or(errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check())
+	return cmp.Or(errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check(s.rules, s.Former))
 }
 
 // print notes what the command does to a present table.
@@ -463,7 +468,7 @@ func (s *resolver) makeList(awaited []string) *list {
 	}
 	for name, entry := range s.Former.list.byName { // A name outlasts its table, which may be made anew.
 		kept := s.release(view{name: name, entry: entry})
-		if r.withholds { // Streams stop if its table comes back.
+		if kept.IsLeftover = false; r.withholds { // Streams stop if its table comes back.
 			kept.Waits = ""
 		}
 		if narrowsMore(kept) || kept.Listed && !r.permits(name) || len(entry.Columns) > 0 {
@@ -474,7 +479,7 @@ func (s *resolver) makeList(awaited []string) *list {
 		v := r.under(version.table, version.entry)
 		entry, concerns := v.record(), version.isTracked || r.tables().Matches(splitName(v.name))
 		switch delete(l.byName, v.name); {
-		case v.sent && r.withholds, r.excludes(v.name), concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
+		case v.sent && r.withholds, r.excludes(v.name), v.leftoverOf != "", concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):
 			l.byName[v.name] = entry
 		}

@@ -46,7 +46,7 @@ func (r *Rules) Status(tables []*fairfeedv1.Table, isMatched func(database, tabl
 		case v.sent:
 			status.Inherited = append(status.Inherited, v.inherited()...)
 			status.Implied.imply(v, r.byName(table))
-		case isToolsTable(v.name) && (v.entry.Waits == "" || v.entry.Waits == oldLeftover) && findOriginal(v.name, mayExist) != "":
+		case isToolsTable(v.name) && v.entry.Waits == "" && findOriginal(v.name, mayExist) != "":
 			status.Shadows = append(status.Shadows, spell(v.name))
 		default:
 			if v.entry.Waits != "" {

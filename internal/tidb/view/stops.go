@@ -61,7 +61,7 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	}
 	// A table that is known to have been withheld counts from the command, wherever it has come.
 	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
-	replaces = replaces && (m.before.allowed || !s.withholdsAnew(v.previous, m.byName.name))
+	replaces = replaces && (m.before.verdict().table == tableAllowed || !s.withholdsAnew(v.previous, m.byName.name))
 	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
 	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed
 	isCopied := m.before.sent || m.before.allowed && v.previous != nil && v.previous.lost != ""

@@ -58,8 +58,8 @@ func (r *Rules) under(table *fairfeedv1.Table, entry *catalogv1.ListedTable) vie
 	case original == "" || entry.Waits != "":
 	case shadow.MatchString(v.name):
 		v.allowed, v.shadowOf = true, original
-	case leftover.MatchString(v.name) && r.withholds && r.admits(original) && isSoleOriginal(original, v.name):
-		v.allowed, v.leftoverOf = true, original // Any new table might have its rows too.
+	case entry.IsLeftover && r.withholds && !r.excludes(v.name):
+		v.allowed, v.leftoverOf = true, original
 	}
 	return r.narrow(v, r.named(v.ruledAs()))
 }

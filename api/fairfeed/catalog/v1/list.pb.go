@@ -555,6 +555,8 @@ type ListedTable struct {
 	ColumnsOf []string       `protobuf:"bytes,4,rep,name=columns_of,json=columnsOf,proto3" json:"columns_of,omitempty"`
 	WhereOf   []string       `protobuf:"bytes,5,rep,name=where_of,json=whereOf,proto3" json:"where_of,omitempty"`
 	Aliases   []*ColumnAlias `protobuf:"bytes,6,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// The table of that id was listed until a tool put it aside under this name.
+	IsLeftover bool `protobuf:"varint,13,opt,name=is_leftover,json=isLeftover,proto3" json:"is_leftover,omitempty"`
 	// The table that had the name at the list's ts, if any.
 	Id int64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
 	// The ids of its partitions, each less the one before it, or less its own id. So they compress well.
@@ -640,6 +642,13 @@ func (x *ListedTable) GetAliases() []*ColumnAlias {
 		return x.Aliases
 	}
 	return nil
+}
+
+func (x *ListedTable) GetIsLeftover() bool {
+	if x != nil {
+		return x.IsLeftover
+	}
+	return false
 }
 
 func (x *ListedTable) GetId() int64 {
@@ -852,7 +861,7 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\acolumns\x18\x02 \x03(\v2/.fairfeed.catalog.v1.PastCondition.ColumnsEntryR\acolumns\x1aO\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.fairfeed.v1.ColumnR\x05value:\x028\x01\"\xac\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.fairfeed.v1.ColumnR\x05value:\x028\x01\"\xcd\x03\n" +
 	"\vListedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x14\n" +
@@ -860,7 +869,9 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
 	"columns_of\x18\x04 \x03(\tR\tcolumnsOf\x12\x19\n" +
 	"\bwhere_of\x18\x05 \x03(\tR\awhereOf\x12:\n" +
-	"\aaliases\x18\x06 \x03(\v2 .fairfeed.catalog.v1.ColumnAliasR\aaliases\x12\x0e\n" +
+	"\aaliases\x18\x06 \x03(\v2 .fairfeed.catalog.v1.ColumnAliasR\aaliases\x12\x1f\n" +
+	"\vis_leftover\x18\r \x01(\bR\n" +
+	"isLeftover\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x03R\x02id\x12'\n" +
 	"\x0fpartition_steps\x18\b \x03(\x12R\x0epartitionSteps\x12;\n" +
 	"\acolumns\x18\t \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\acolumns\x129\n" +
