@@ -34,18 +34,26 @@ func (s *Store) LastShardID(ctx context.Context) (uint64, error) {
 // An unsafe recovery puts such shards, which are empty, in the place of lost ones.
 func (s *Store) Rebuilt(ctx context.Context, set keys.Set, afterID uint64) (map[uint64]keys.Range, error) {
 	rebuilt := map[uint64]keys.Range{}
+	err := s.EachShard(ctx, set, func(id, version uint64, span keys.Range) {
+		if version <= 1 && id > afterID {
+			rebuilt[id] = span
+		}
+	})
+	return rebuilt, err
+}
+
+// EachShard visits those that overlap set, in the order of their keys.
+func (s *Store) EachShard(ctx context.Context, set keys.Set, visit func(id, version uint64, span keys.Range)) error {
 	for len(set) > 0 {
 		call, cancel := context.WithTimeout(ctx, placementTimeout)
 		routes, rest, err := s.Lookup(call, set, MaxLookup)
 		if cancel(); err != nil {
-			return nil, err
+			return err
 		}
 		for _, route := range routes {
-			if route.Version <= 1 && route.Shard > afterID {
-				rebuilt[route.Shard] = route.Range
-			}
+			visit(route.Shard, route.Version, route.Range)
 		}
 		set = rest
 	}
-	return rebuilt, nil
+	return nil
 }

@@ -35,6 +35,7 @@ const (
 type Shards interface {
 	LastShardID(context.Context) (uint64, error)
 	Rebuilt(ctx context.Context, set keys.Set, afterID uint64) (map[uint64]keys.Range, error)
+	EachShard(ctx context.Context, set keys.Set, visit func(id, version uint64, span keys.Range)) error
 }
 
 func (c *Catalog) lastShardID(ctx context.Context) (uint64, error) {

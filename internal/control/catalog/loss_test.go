@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,7 +107,9 @@ func TestOnlyASeekAnswersALossThatHasBeenNoticed(t *testing.T) {
 type fakeShards struct {
 	lastID  uint64
 	unsplit map[uint64]keys.Range
-	err     error
+	// split has the others, as far as they matter.
+	split map[uint64]keys.Range
+	err   error
 }
 
 func (s *fakeShards) rebuild(span keys.Range) uint64 {
@@ -124,6 +127,20 @@ func (s *fakeShards) Rebuilt(_ context.Context, set keys.Set, afterID uint64) (m
 	found := maps.Clone(s.unsplit)
 	maps.DeleteFunc(found, func(id uint64, span keys.Range) bool { return id <= afterID || !set.Overlaps(span) })
 	return found, s.err
+}
+
+func (s *fakeShards) EachShard(_ context.Context, _ keys.Set, visit func(id, version uint64, span keys.Range)) error {
+	all := make(map[uint64]keys.Range)
+	maps.Copy(all, s.unsplit)
+	maps.Copy(all, s.split)
+	for _, id := range slices.SortedFunc(maps.Keys(all), func(a, b uint64) int { return strings.Compare(all[a].Start, all[b].Start) }) {
+		if _, isSplit := s.split[id]; isSplit {
+			visit(id, 2, all[id])
+		} else {
+			visit(id, 1, all[id])
+		}
+	}
+	return s.err
 }
 
 func newShardsWorld(t *testing.T, definitionsErr error) (*world, *fakeShards) {

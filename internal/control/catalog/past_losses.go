@@ -56,32 +56,37 @@ func (c *Catalog) shareLoss(ctx context.Context, shardID uint64, record *catalog
 	return err
 }
 
-// shareOldLosses records those that release 5f0f7990 has judged, and has kept no record of.
-// Each has left a shard at version 1, among the keys of a subscription that it failed.
+// shareOldLosses records those from before this catalog kept a record, as under release 5f0f7990. Each has left a shard at version 1.
+// So are a store's first shards, but their ids are the lowest and rise with their keys. A failed subscription is a sign too.
 func (c *Catalog) shareOldLosses(ctx context.Context) error {
-	var failed []keys.Range
+	var rising []uint64
+	unsplit, lateID := map[uint64]keys.Range{}, uint64(math.MaxUint64)
+	if err := c.config.Shards.EachShard(ctx, keys.Set{keys.Everything}, func(id, version uint64, span keys.Range) {
+		if version <= 1 {
+			unsplit[id] = span
+		}
+		lower, _ := slices.BinarySearch(rising, id+1)
+		if lower < len(rising) {
+			lateID = min(lateID, rising[lower])
+		}
+		rising = append(rising[:lower], id)
+	}); err != nil {
+		return err
+	}
+	var atStake []keys.Range
 	for _, sub := range c.All() {
 		if sub.Lost {
-			failed = append(failed, sub.KeysAtStake()...)
+			atStake = append(atStake, sub.KeysAtStake()...)
 		}
 	}
-	if len(failed) == 0 {
-		return nil
-	}
+	failed := keys.NewSet(atStake...)
 	now, err := c.Now(ctx)
-	if err != nil {
-		return err
-	}
-	rebuilt, err := c.config.Shards.Rebuilt(ctx, keys.NewSet(failed...), 0)
-	if err != nil {
-		return err
-	}
-	for _, lost := range keys.NewSet(slices.Collect(maps.Values(rebuilt))...).Proto() {
-		if err := c.shareLoss(ctx, 0, &catalogv1.Loss{Keys: lost, NoticedTs: now}); err != nil {
-			return err
+	for id, span := range unsplit {
+		if err == nil && (id >= lateID || failed.Overlaps(span)) {
+			err = c.shareLoss(ctx, id, &catalogv1.Loss{Keys: keys.Set{span}.Proto()[0], NoticedTs: now})
 		}
 	}
-	return nil
+	return err
 }
 
 // readLosses returns them by id. It leaves out a damaged record, or no export could be taken.
@@ -97,10 +102,10 @@ func (c *Catalog) readLosses(ctx context.Context) (map[uint64]loss, error) {
 	return losses, err
 }
 
-// judgeLosses is for keys that no puller may be following.
-func (c *Catalog) judgeLosses(ctx context.Context, set keys.Set) error {
-	if c.config.Shards == nil || len(set) == 0 || IsDryRun(ctx) {
-		return nil
+// judgeLosses is for keys that no puller may be following. A dry run only returns when it would have noticed one, or 0.
+func (c *Catalog) judgeLosses(ctx context.Context, set keys.Set) (noticedTS uint64, _ error) {
+	if len(set) == 0 {
+		return 0, nil
 	}
 	lastOld, err := c.LastOldShard(ctx)
 	var rebuilt map[uint64]keys.Range
@@ -108,19 +113,24 @@ func (c *Catalog) judgeLosses(ctx context.Context, set keys.Set) error {
 		rebuilt, err = c.config.Shards.Rebuilt(ctx, set, lastOld)
 	}
 	if err != nil {
-		return fail.Unavailable("%s", status.Convert(err).Message())
+		return 0, fail.Unavailable("%s", status.Convert(err).Message())
 	}
 	for id, lost := range rebuilt {
-		if err := c.FailRebuilt(unconditional(ctx), lost, id, LossReason(lost)); err != nil {
-			return err
+		if !IsDryRun(ctx) {
+			err = c.FailRebuilt(unconditional(ctx), lost, id, LossReason(lost))
+		} else if judged, err := c.etcd.Get(ctx, lossKey(id)); err == nil && len(judged.Kvs) == 0 {
+			return c.Now(ctx)
+		}
+		if err != nil {
+			return 0, err
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 // judgeAdded spares sub the earlier losses of the keys that a change adds.
 func (c *Catalog) judgeAdded(ctx context.Context, e Standing, change Change) error {
-	if c.config.Shards == nil {
+	if c.config.Shards == nil || IsDryRun(ctx) {
 		return nil
 	}
 	added := change.Add.Subtract(e.Ranges)
@@ -128,7 +138,8 @@ func (c *Catalog) judgeAdded(ctx context.Context, e Standing, change Change) err
 		from := e.Progress.Slowest().TS
 		added = c.pickedSince(ctx, change.RulesFor(e.Subscription).Tables, from, nil).Subtract(c.pickedSince(ctx, e.Tables, from, nil))
 	}
-	return c.judgeLosses(ctx, added)
+	_, err := c.judgeLosses(ctx, added)
+	return err
 }
 
 // checkNoLossSince refuses a start whose history, or whose snapshot, a later loss has spoilt.
@@ -140,11 +151,12 @@ func (c *Catalog) checkNoLossSince(ctx context.Context, d *command.Draft) error 
 	if rules := d.Head.Spec.Tables; len(rules) > 0 {
 		followed = c.pickedSince(ctx, rules, start, followed).Union(keys.Set{schema.Keys})
 	}
-	if err := c.judgeLosses(ctx, followed); err != nil {
+	noticedTS, err := c.judgeLosses(ctx, followed)
+	if err != nil {
 		return err
 	}
 	latest, err := c.latestLoss(ctx, followed)
-	if err != nil || latest <= start {
+	if latest = max(latest, noticedTS); err != nil || latest <= start {
 		return err
 	}
 	return status.Errorf(codes.OutOfRange, "the history from %s is gone: at %s the store was found to have lost some of these keys, as in an unsafe recovery",

@@ -2,14 +2,12 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
-	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/admission"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/catalogtest"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
@@ -140,23 +138,16 @@ func TestNothingStartsBeforeALossThatTheLastReleaseHasJudged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t) // With no shards to ask, it records nothing, as that release.
 			w.createSink("orders", fairfeedv1.SubscriptionSpec_NOW, span("a", "m"))
-			before, shards := w.fake.Advance(time.Second), &fakeShards{unsplit: map[uint64]keys.Range{}}
-			shards.rebuild(span("b", "c"))
+			before, shards := w.fake.Advance(time.Second), &fakeShards{lastID: 1, unsplit: map[uint64]keys.Range{}}
+			if shards.rebuild(span("b", "c")); name != "still failed" { // TiKV's first id stays with its last keys.
+				shards.split = map[uint64]keys.Range{1: span("c", "z")}
+			}
 			check(t, w.FailLost(w.ctx, span("b", "c"), w.fake.Advance(time.Second), "lost"))
 			since(w)
 			w = w.start(w.etcd, Config{Shards: shards})
 			must(w.LastOldShard(w.ctx))
 			clear(shards.unsplit)
-			err := w.startAt(before)
-			if name != "still failed" {
-				var wrong error
-				if err == nil {
-					wrong = errors.New("a subscription starts before the loss")
-				}
-				testtool.KnownIssue(t, "upgrade-forgets-a-judged-loss", wrong)
-				return
-			}
-			wantError(t, err, codes.OutOfRange, "unsafe recovery")
+			wantError(t, w.startAt(before), codes.OutOfRange, "unsafe recovery")
 			check(t, w.startAt(w.fake.Advance(time.Second)))
 		})
 	}
@@ -165,7 +156,9 @@ func TestNothingStartsBeforeALossThatTheLastReleaseHasJudged(t *testing.T) {
 // A shard that has never been split is at version 1 too.
 func TestAnUpgradeTakesNoFirstShardForALoss(t *testing.T) {
 	w, shards := newWorld(t), &fakeShards{unsplit: map[uint64]keys.Range{}}
+	shards.lastID = 1
 	shards.rebuild(span("b", "c"))
+	shards.split, shards.lastID = map[uint64]keys.Range{5: span("a", "aa"), 1: span("aa", "b"), 4: span("c", "d"), 3: span("d", "z")}, 5
 	for _, name := range []string{"sought", "deleted"} {
 		must(w.Create(w.ctx, spec(name, 1, span("a", "m")), admission.Census{}))
 	}
@@ -176,4 +169,31 @@ func TestAnUpgradeTakesNoFirstShardForALoss(t *testing.T) {
 	w = w.start(w.etcd, Config{Shards: shards})
 	must(w.LastOldShard(w.ctx))
 	check(t, w.startAt(before))
+}
+
+func TestTheLastShardIsALossIfItsIDIsLaterThanASplit(t *testing.T) {
+	w, shards := newWorld(t), &fakeShards{lastID: 9, unsplit: map[uint64]keys.Range{}}
+	before := w.fake.Advance(time.Second)
+	w.fake.Advance(time.Second)
+	shards.rebuild(span("m", "z"))
+	shards.split = map[uint64]keys.Range{8: span("a", "b"), 4: span("b", "m")}
+	w = w.start(w.etcd, Config{Shards: shards})
+	must(w.LastOldShard(w.ctx))
+	wantError(t, w.startAt(before), codes.OutOfRange, "unsafe recovery")
+}
+
+func TestADryRunStartsBeforeNoLossThatIsYetToBeJudged(t *testing.T) {
+	w, shards := newLossWorld(t)
+	request := spec("past", 1, span("a", "z"))
+	request.Options.StartTs = w.fake.Advance(time.Second)
+	w.fake.Advance(time.Second)
+	id := shards.rebuild(span("b", "c"))
+	_, err := w.Create(DryRun(w.ctx), request, admission.Census{})
+	if wantError(t, err, codes.OutOfRange, "unsafe recovery"); w.Cached("orders").Lost {
+		t.Error("it has failed another subscription")
+	}
+	check(t, w.FailRebuilt(w.ctx, span("b", "c"), id, "lost"))
+	request.Options.StartTs = w.fake.Advance(time.Second)
+	w.fake.Advance(time.Second)
+	must(w.Create(DryRun(w.ctx), request, admission.Census{}))
 }
