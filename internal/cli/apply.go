@@ -119,6 +119,9 @@ func (a *applier) planAll() ([]*plan, error) {
 		return nil, err
 	}
 	names := slices.Sorted(maps.Keys(a.files))
+	if err := a.checkOwners(names); err != nil {
+		return nil, err
+	}
 	plans, errs := make([]*plan, len(names)), make([]error, len(names))
 	var planning errgroup.Group
 	planning.SetLimit(plansAtOnce)
@@ -147,6 +150,20 @@ func (a *applier) planAll() ([]*plan, error) {
 		}
 	}
 	return plans, nil
+}
+
+// checkOwners refuses two files for a place that has one owner. A create waits there for the owner's delete, which would never come.
+func (a *applier) checkOwners(names []string) error {
+	owners := make(map[string]string)
+	for _, name := range names {
+		file := a.files[name]
+		place := sinkkind.OwnedPlace(file.spec.Sink)
+		if owner := owners[place]; owner != "" && place != "" {
+			return file.errorAt("sink", fmt.Errorf("%s has the same server and pattern, which one subscription owns; give one of them another pattern", owner))
+		}
+		owners[place] = file.path
+	}
+	return nil
 }
 
 // checkApart refuses two plans that would each pass alone, and of which the first would take the other's destination.

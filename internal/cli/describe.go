@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/cli/notation"
@@ -37,7 +39,7 @@ func newDescribeCommand() *cobra.Command {
 		if *asYAML && in.json {
 			return usagef("give either --yaml or --json")
 		}
-		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], WithTables: true})
+		sub, err := in.describeWithTables(&fairfeedv1.DescribeSubscriptionRequest{Name: args[0]}, *asYAML)
 		if err != nil {
 			return err
 		}
@@ -73,12 +75,22 @@ func newShardsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shards NAME", Short: "Show the Regions that hold the watermark back"}
 	slowest := cmd.Flags().Uint32("slowest", 10, "list `N` Regions")
 	return remote(cmd, func(in *invocation, args []string) error {
-		sub, err := call(in, in.api.DescribeSubscription, &fairfeedv1.DescribeSubscriptionRequest{Name: args[0], Slowest: *slowest, WithTables: true})
+		sub, err := in.describeWithTables(&fairfeedv1.DescribeSubscriptionRequest{Name: args[0], Slowest: *slowest}, false)
 		if err != nil {
 			return err
 		}
 		return in.show(sub, func(p page) { p.shards(sub) })
 	})
+}
+
+// describeWithTables does without them if a puller is yet to be upgraded, unless they are needed: a file would then withhold less.
+func (in *invocation) describeWithTables(request *fairfeedv1.DescribeSubscriptionRequest, areNeeded bool) (*fairfeedv1.Subscription, error) {
+	request.WithTables = true
+	sub, err := call(in, in.api.DescribeSubscription, request)
+	if request.WithTables = false; status.Code(err) == codes.Unimplemented && !areNeeded {
+		return call(in, in.api.DescribeSubscription, request)
+	}
+	return sub, err
 }
 
 func (p page) subscriptions(subs []*fairfeedv1.Subscription) {

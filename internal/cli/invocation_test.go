@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/pem"
+	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -52,6 +53,54 @@ func TestTLSAndTokenFile(t *testing.T) {
 		Run(t.Context(), args, strings.NewReader("\ufeffsecret\r\n"), &printed, &printed)
 		if !strings.Contains(printed.String(), want) {
 			t.Errorf("%s printed %q, want %q", flags, &printed, want)
+		}
+	}
+}
+
+// releasedAPI refuses an option as release 5f0f7990 does.
+type releasedAPI struct {
+	fairfeedv1.UnimplementedFairfeedServer
+}
+
+func (releasedAPI) DescribeSubscription(_ context.Context, req *fairfeedv1.DescribeSubscriptionRequest) (*fairfeedv1.Subscription, error) {
+	if req.WithTables {
+		return nil, status.Error(codes.Unimplemented, "this puller does not know field 4")
+	}
+	return &fairfeedv1.Subscription{Spec: &fairfeedv1.SubscriptionSpec{Name: req.Name}}, nil
+}
+
+func TestAPullerOfTheLastReleaseCanBeAskedAboutASubscription(t *testing.T) {
+	api := grpc.NewServer()
+	defer api.Stop()
+	fairfeedv1.RegisterFairfeedServer(api, releasedAPI{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = api.Serve(listener) }()
+	for command, works := range map[string]bool{"describe": true, "shards": true, "describe --yaml": false} {
+		var printed strings.Builder
+		args := strings.Fields("subscription " + command + " orders --server " + listener.Addr().String())
+		if code := Run(t.Context(), args, strings.NewReader(""), &printed, &printed); (code == 0) != works {
+			t.Errorf("%s printed %q", command, &printed)
+		}
+	}
+}
+
+func TestApplyRefusesTwoFilesForAPlaceThatHasOneOwner(t *testing.T) {
+	for sinks, isRefused := range map[[2]string]bool{
+		{"redis://cache?set={table}:{key}", "redis://CACHE:6379/0?parts=2&set={table}:{key}"}: true,
+		{"opensearch://search/{table}", "opensearch://search:9200/{table}"}:                   true,
+		{"redis://cache?set=a:{key}", "redis://cache?set=b:{key}"}:                            false,
+		{"redis://cache/1?set={key}", "redis://cache?set={key}"}:                              false,
+		{"redis://cache?del={table}:{key}", "redis://cache?del={table}:{key}"}:                false,
+	} {
+		a := &applier{files: make(map[string]specFile)}
+		for i, name := range []string{"a", "b"} {
+			a.files[name] = specFile{path: name, draft: &draft{spec: &fairfeedv1.SubscriptionSpec{Sink: sinks[i]}}}
+		}
+		if err := a.checkOwners([]string{"a", "b"}); (err != nil) != isRefused {
+			t.Errorf("%q gives %v", sinks, err)
 		}
 	}
 }

@@ -58,6 +58,19 @@ func Of(uri string) Kind {
 	return kind
 }
 
+// OwnedPlace returns the server and the pattern at which a sink of Redis or OpenSearch keeps rows, or "" for any other.
+func OwnedPlace(uri string) string {
+	parsed, err := url.Parse(uri)
+	if err != nil || Of(uri) != keyed {
+		return ""
+	}
+	port, path := "9200", parsed.Path
+	if parsed.Scheme != "opensearch" {
+		port, path = "6379", cmp.Or(strings.TrimPrefix(path, "/"), "0")
+	}
+	return strings.Join([]string{strings.ToLower(parsed.Hostname()), cmp.Or(parsed.Port(), port), path, Param(uri, "set")}, " ")
+}
+
 // NeedsEveryRow reports whether the sink can take from its readers only the rows that it has written.
 func (k Kind) NeedsEveryRow() bool { return k.ByAddress && !k.KeepsPositions || k.SilentClears }
 
