@@ -138,7 +138,7 @@ func (f *copyFinder) check(r, former *Rules) error {
 		if name := findOriginal(v.name, func(name tableName) bool {
 			original, isNarrowed := f.narrowed[name]
 			return isNarrowed && (!original.sent || !within(original.rules, v.rules)) ||
-				r.withholdsMoreOf(name, v.name) && !former.bars(name) && !former.withholdsMoreOf(name, v.name)
+				r.withholdsMoreOf(name, v.name) && (former.singlesOut(v.name) || !former.bars(name) && !former.withholdsMoreOf(name, v.name))
 		}); name != "" {
 			return v.errorf("it has the name of a tool's copy of %s, and may have what is withheld there; %s", spell(name), remedy)
 		}

@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -125,7 +126,7 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 		// The wildcard that matches a tool's leftover table has sent the same values from its shadow table.
 	case !before.allowed || before.shadowOf != "":
 		unknown = m.source + ", which is not sent"
-	case (before.sent || before.entry.Listed) && !m.isReplaced && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
+	case (before.sent || before.entry.Listed) && !m.isReplaced && !r.isShadow(*m) && !r.spec.DropsRenamed && r.withholds && !isToolsTable(m.byName.name):
 		entry.Listed = true
 	}
 	hasWaited := before.entry.GetWaits() != "" // Rows that wait do so in any table that gets them.
@@ -257,12 +258,46 @@ func (r *Rules) Check(step Step) error {
 	if step.TS <= r.list.ts || !r.Narrows() && !slices.ContainsFunc(step.Changes, renames) {
 		return nil
 	}
+	var first *question
+	var stop error
 	for m := range r.At(step.TS).moves(step, r.At(step.TS-1).of) {
-		if err := cmp.Or(m.checkReveals(), r.checkLoses(m), m.checkHides()); err != nil {
-			return err
+		err := cmp.Or(m.checkReveals(), r.checkLoses(m), m.checkHides())
+		if q, isQuestion := errors.AsType[*question](err); isQuestion && first == nil {
+			first, stop = q, err
+		} else if isQuestion {
+			first.tables = append(first.tables, q.tables...)
+		} else {
+			stop = cmp.Or(stop, err)
 		}
 	}
-	return nil
+	return stop
+}
+
+// question is a stop that asks whether some tables are sent. One command must answer for all of them.
+type question struct {
+	problem string
+	tables  []tableName
+	// isInCopy says that the first is.
+	isInCopy bool
+}
+
+func (q *question) Error() string {
+	const mostNamed = 40 // Some clients take no status of over 8 KB.
+	var keep, drop []string
+	for _, name := range q.tables[:min(len(q.tables), mostNamed)] {
+		keep, drop = append(keep, tableFlag("--add-table", name)), append(drop, tableFlag("--remove-table", name))
+	}
+	them, form := "it", "%s; %s%s to send %s, or %s"
+	if len(q.tables) > 1 {
+		them = fmt.Sprintf("all %d such tables", len(q.tables))
+	}
+	if len(q.tables) > mostNamed {
+		them += " (with a wildcard or a flag for the rest)"
+	}
+	if q.isInCopy {
+		form = "%s; %s%s to keep %s, or %s to drop %[4]s"
+	}
+	return fmt.Sprintf(form, q.problem, remedy, strings.Join(keep, " "), them, strings.Join(drop, " "))
 }
 
 func renames(c *fairfeedv1.TableChange) bool {
@@ -283,7 +318,7 @@ func (m move) checkReveals() error {
 		if m.heir.entry.Waits == conditionMoved {
 			name = v.ruledAs()
 		}
-		return v.errorf("%s; %s%s to send it, or %s", m.heir.entry.Waits, remedy, tableFlag("--add-table", name), tableFlag("--remove-table", name))
+		return &question{problem: v.errorf("%s", m.heir.entry.Waits).Error(), tables: []tableName{name}}
 	case m.source != "" || len(v.revealedColumns(m.heir)) == 0:
 		return v.errorf("%s, so %s would no longer be left out; %s", cmp.Or(m.source, "it has another's rules"), what, v.bothOrWhole())
 	}
@@ -349,30 +384,21 @@ func (r *Rules) checkLoses(m move) error {
 }
 
 // isMissed reports whether a copy would miss the table if that were no longer sent.
-// A wildcard may send the shadow table of one that is not followed, until the swap.
-func (r *Rules) isMissed(m move) bool {
-	isShadow := m.holder.table != nil && isToolsTable(m.before.name) && !r.tables().Spells(splitName(m.before.name)) &&
+func (r *Rules) isMissed(m move) bool { return m.before.sent && !m.isReplaced && !r.isShadow(m) }
+
+// isShadow reports whether a tool's table takes its original's name. A wildcard may send it until then, and not the original.
+func (r *Rules) isShadow(m move) bool {
+	return m.holder.table != nil && isToolsTable(m.before.name) && !r.tables().Spells(splitName(m.before.name)) &&
 		findOriginal(m.before.name, func(name tableName) bool { return name == m.holder.name }) != ""
-	return m.before.sent && !m.isReplaced && !isShadow
 }
 
 // errLeaves takes a table that was sent under one name, and is not under another. why may be empty.
-// One command must answer for all such tables, so the remedy has the others' present names too.
 func errLeaves(from, to tableName, why string, others ...tableName) error {
-	const mostNamed = 40 // Some clients take no status of over 8 KB.
-	keep, drop, them := tableFlag("--add-table", to), tableFlag("--remove-table", to), "it"
-	for _, other := range others[:min(len(others), mostNamed)] {
-		keep, drop = keep+" "+tableFlag("--add-table", other), drop+" "+tableFlag("--remove-table", other)
-		them = fmt.Sprintf("all %d tables that have left", len(others)+1)
-	}
-	if len(others) > mostNamed {
-		them += " (with a wildcard or a flag for the rest)"
-	}
 	if why == "" && from == to {
 		why = "it has the name of a tool's copy of a withheld table, and no longer the id with which it was listed"
 	}
-	return fmt.Errorf("the table %s would be dropped from the copy, since %s; %s%s to keep %s, or %s to drop %[5]s",
-		spell(from), cmp.Or(why, "it is renamed to "+spell(to)), remedy, keep, them, drop)
+	problem := fmt.Sprintf("the table %s would be dropped from the copy, since %s", spell(from), cmp.Or(why, "it is renamed to "+spell(to)))
+	return &question{problem, append([]tableName{to}, others...), true}
 }
 
 // Amend has a change of a whole table replace its rows, if the narrowed ones may be others after it. It scans no table that waits.

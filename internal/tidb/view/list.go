@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"compress/flate"
 	"fmt"
+	"hash/fnv"
 	"io"
 	"maps"
 	"slices"
@@ -36,6 +37,7 @@ func IsMarked(list []byte) bool { return len(list) > 0 && list[0] >= lenientMark
 type list struct {
 	since, ts, commandTS, trustedTS, openTS, scansUntilTS, recordedTS uint64
 	isUpgraded                                                        bool
+	shedSum                                                           uint64
 
 	byName  map[tableName]*catalogv1.ListedTable
 	byID    map[int64]*catalogv1.ListedTable
@@ -75,7 +77,7 @@ func listOf(stored *catalogv1.AllowList) (*list, error) {
 	l := newList()
 	l.since, l.ts, l.commandTS, l.trustedTS = stored.SinceTs, stored.Ts, stored.CommandTs, stored.TrustedTs
 	l.openTS, l.scansUntilTS, l.former, l.origin = stored.OpenTs, stored.ScansUntilTs, stored.Former, stored.Origin
-	l.isUpgraded, l.recordedTS = stored.IsUpgraded, stored.RecordedTs
+	l.isUpgraded, l.recordedTS, l.shedSum = stored.IsUpgraded, stored.RecordedTs, stored.ShedSum
 	for _, entry := range stored.Tables {
 		l.add(entry)
 	}
@@ -97,7 +99,7 @@ func (l *list) add(entry *catalogv1.ListedTable) {
 func (l *list) proto() *catalogv1.AllowList {
 	stored := &catalogv1.AllowList{
 		SinceTs: l.since, Ts: l.ts, CommandTs: l.commandTS, TrustedTs: l.trustedTS, OpenTs: l.openTS, ScansUntilTs: l.scansUntilTS,
-		IsUpgraded: l.isUpgraded, RecordedTs: l.recordedTS, Former: l.former, Origin: l.origin, Awaited: slices.Sorted(maps.Keys(l.awaited)),
+		IsUpgraded: l.isUpgraded, RecordedTs: l.recordedTS, ShedSum: l.shedSum, Former: l.former, Origin: l.origin, Awaited: slices.Sorted(maps.Keys(l.awaited)),
 		Tables: slices.SortedFunc(maps.Values(l.byName), func(a, b *catalogv1.ListedTable) int { return strings.Compare(a.Name, b.Name) }),
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.past)) {
@@ -119,7 +121,11 @@ func (r *Rules) Encode() ([]byte, error) {
 	encoded, err := compress(mark, stored)
 	if err != nil {
 		stored.Tables = slices.DeleteFunc(stored.Tables, func(entry *catalogv1.ListedTable) bool {
-			return (r.permits(entry.Name) || r.excludes(entry.Name)) && !narrowsMore(entry)
+			isShed := (r.permits(entry.Name) || r.excludes(entry.Name)) && !narrowsMore(entry)
+			if isShed && entry.Id != 0 && r.needsNoEntry(entry.Name) {
+				stored.ShedSum += hashOf(entry)
+			}
+			return isShed
 		})
 		encoded, err = compress(mark, stored)
 	}
@@ -128,6 +134,20 @@ func (r *Rules) Encode() ([]byte, error) {
 		encoded, err = compress(mark, stored)
 	}
 	return encoded, err
+}
+
+// needsNoEntry reports whether the rules alone send or exclude a table of that name, which a list then only records.
+func (r *Rules) needsNoEntry(name tableName) bool {
+	return r.excludes(name) || r.withholds && r.permits(name) && r.tables().Matches(splitName(name))
+}
+
+func hashOf(entry *catalogv1.ListedTable) uint64 {
+	hash := fnv.New64a()
+	fmt.Fprint(hash, entry.Name, entry.Id, entry.PartitionSteps)
+	for _, column := range slices.Concat(entry.Columns, entry.Tested) {
+		fmt.Fprint(hash, " ", column.Id, column.Name)
+	}
+	return hash.Sum64()
 }
 
 func decompress(encoded []byte, into proto.Message) error {

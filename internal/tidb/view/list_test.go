@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"runtime"
@@ -252,5 +253,39 @@ func TestOnlyTheTableOfAnOnlineSchemaChangeIsNotMissed(t *testing.T) {
 func among(tables []*fairfeedv1.Table) func(database, table string) bool {
 	return func(database, table string) bool {
 		return slices.ContainsFunc(tables, func(t *fairfeedv1.Table) bool { return nameOf(t) == joinName(database, table) })
+	}
+}
+
+func TestAListThatHasNoRoomForItsTablesStillKnowsWhatItsCommandSaw(t *testing.T) {
+	t.Parallel()
+	seen := stepsOf("> 1 cards id pan")[0]
+	for i := range 30_000 {
+		seen.Changes = append(seen.Changes, &fairfeedv1.TableChange{After: tableOf(fmt.Sprintf("%d t%x id ssn c", i+2, sha256.Sum256(fmt.Append(nil, i))))})
+	}
+	rules := must(resolve(specOf("!ssn||!shop.cards|*.*"), Command{}, seen))
+	if err := rules.CheckRecord(TrailOf(seen)); err != nil || len(rules.list.byName) > 0 {
+		t.Errorf("with %d entries, the same tables give %v", len(rules.list.byName), err)
+	}
+	if seen.Changes[0].After.Name = "free"; rules.CheckRecord(TrailOf(seen)) == nil {
+		t.Error("an excluded table has got another name unnoticed")
+	}
+}
+
+func TestTheRemedyForAFlashbackAnswersForAllOfItsTables(t *testing.T) {
+	steps := stepsOf("> 1 t a, > 2 u b, > 3 v c; 1 t a > 4 t a, 2 u b > 5 u b, 3 v c > 3 w c")
+	for _, c := range steps[1].Changes {
+		c.Replaced = true
+	}
+	stop := must(played("||!shop.x*", steps[:1])).Check(steps[1])
+	for flag, sign := range map[string]string{"add": ";", "remove": ";-"} {
+		rules := "1 ||!shop.x*"
+		for _, advice := range advisedTable.FindAllStringSubmatch(stop.Error(), -1) {
+			if advice[1] == flag {
+				rules += sign + advice[2]
+			}
+		}
+		if _, err := played("||!shop.x*", steps, rules); err != nil {
+			t.Errorf("after %q, its remedy gives %v", stop, err)
+		}
 	}
 }

@@ -40,6 +40,9 @@ type place struct {
 	since, until uint64
 }
 
+// unseen stands for a rule in a copy that has gone before any command could list it.
+const unseen = "unseen"
+
 func (p place) isWithin(other place) bool {
 	isLater := p.since >= other.since
 	p.since = other.since
@@ -210,6 +213,7 @@ func (m *model) markSwap() {
 		if aside := m.findLife(m.now(), original.life).fullName(); isModelTools(aside) && !modelShadowName.MatchString(aside) {
 			isPublic = m.mayTake(original) && !m.spec.StopsAtSwaps
 			m.grantedLives[shadow.life] = m.grantedLives[shadow.life] || m.mayTake(original)
+			m.isLeftover[original.life] = true
 			original.cells(func(_ string, _, value int64) { m.values[value].movedTS = m.now() })
 		}
 		shadow.cells(func(_ string, _, value int64) {
@@ -273,7 +277,7 @@ func (m *model) markPast(former modelRules) {
 				at := place{table: t.fullName(), column: column, tenant: tenant}
 				// A list or a condition means the columns that have those names now.
 				isSecret := slices.ContainsFunc(newly(at), func(kind string) bool { return kind == "table" || kind == "column" || m.oddTS[t.life] <= ts })
-				if !isSecret && now != nil && !m.movesTenant && (m.heirs[now.life] == 0 || !isModelTools(now.fullName())) {
+				if !isSecret && now != nil && !m.movesTenant && (!m.isLeftover[now.life] || !isModelTools(now.fullName())) {
 					same := t.column(column).Comment
 					last := cmp.Or(lastNames[columnKey{now.life, same}], lastNames[columnKey{t.life, same}])
 					isSecret = len(newly(place{table: now.fullName(), column: last, tenant: tenant})) > 0
@@ -281,6 +285,7 @@ func (m *model) markPast(former modelRules) {
 				// The first rule that withholds also does so for a copy that has gone before any command could list it.
 				if original := m.values[value].original; !isSecret && isFirst && original != nil {
 					isSecret = slices.ContainsFunc(original.places, func(at place) bool { return at.until == 0 && at.rule == "table" }) && m.isUnseen(t, ts)
+					at.rule = unseen
 				}
 				if at.since, at.until = ts, ts+1; isSecret {
 					m.values[value].places = append(m.values[value].places, at)
@@ -320,7 +325,10 @@ func (m *model) publish(former modelRules, resolved Resolution, from, to uint64)
 	for _, line := range resolved.NewlySent {
 		name := printedName(line)
 		switch t := m.find(name); {
-		case strings.HasSuffix(line, lastChanges): // The table was owed then, so no value of it is secret.
+		case strings.HasSuffix(line, lastChanges): // The table was owed then, so nothing else of it is secret.
+			for _, v := range m.values {
+				v.places = slices.DeleteFunc(v.places, func(at place) bool { return at.rule == unseen && at.table == name })
+			}
 		case strings.HasSuffix(line, "that is sent"): // Just the values in the printed columns may enter such a table.
 			printed := strings.Split(line[strings.Index(line, "(")+1:strings.Index(line, ")")], ", ")
 			t.cells(func(column string, _, value int64) {
@@ -350,8 +358,13 @@ func (m *model) publish(former modelRules, resolved Resolution, from, to uint64)
 
 // wasOpen reports whether a table had just its present ids at a former command, and nothing withheld one of its cells then.
 func (m *model) wasOpen(former modelRules, t *modelTable, column string, tenant int64) bool {
-	then := m.findLife(former.ts, t.life)
-	if then == nil || then.Id != t.Id || !within(schema.PhysicalIDs(t.Table), schema.PhysicalIDs(then.Table)) {
+	var then *modelTable
+	for _, other := range m.states[former.ts].tables {
+		if other.Id == t.Id {
+			then = other
+		}
+	}
+	if then == nil || !within(schema.PhysicalIDs(t.Table), schema.PhysicalIDs(then.Table)) {
 		return false
 	}
 	if i := slices.IndexFunc(then.Columns, func(c *fairfeedv1.Column) bool { return sameID(c, t.column(column)) }); i >= 0 {
@@ -544,8 +557,8 @@ func (m *model) checkPresent(ts uint64) {
 }
 
 // checkCommand fails if a command that passes a stop takes a column from the copy without naming any.
-// What is sent both before the stop and after the command is owed in between.
-func (m *model) checkCommand(given Spec) {
+// What is sent both before the stop and after the command is owed in between, unless it has a name that is withheld there.
+func (m *model) checkCommand(given Spec, former modelRules, inherited []string) {
 	shown, status := m.shownNow(), m.statusAt(m.now())
 	for _, was := range m.states[m.observedTS].tables {
 		t := m.findLife(m.now(), was.life)
@@ -569,8 +582,12 @@ func (m *model) checkCommand(given Spec) {
 			if then == nil || isReplaced || then.fullName() != t.fullName() && then.fullName() != was.fullName() {
 				break
 			}
-			then.cells(func(_ string, _, value int64) {
-				if had[value] && shown[value] && !m.isSecret(value, ts) && m.flashbackTS <= m.observedTS && !m.spec.DropsRenamed {
+			then.cells(func(column string, tenant, value int64) {
+				isInherited := slices.ContainsFunc(inherited, func(line string) bool {
+					other, isOurs := strings.CutPrefix(line, was.fullName()+" as ")
+					return isOurs && slices.Contains(former.withholds(place{table: other, column: column, tenant: tenant}), "column")
+				})
+				if had[value] && shown[value] && !m.isSecret(value, ts) && !isInherited && m.flashbackTS <= m.observedTS && !m.spec.DropsRenamed {
 					m.owed[[2]uint64{ts, uint64(value)}] = true
 				}
 			})

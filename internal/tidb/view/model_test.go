@@ -70,6 +70,8 @@ type model struct {
 	heirs map[int64]int64
 	// swappedInTS has by life when a table last replaced its original, as a shadow table.
 	swappedInTS map[int64]uint64
+	// isLeftover has the lives that a tool's swap has put aside.
+	isLeftover map[int64]bool
 
 	spec  modelRules
 	specs []modelRules
@@ -243,6 +245,11 @@ func (m *model) markFlashback() {
 	for _, v := range m.values {
 		v.movedTS = m.now()
 		v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted })
+	}
+	for _, t := range m.tables() { // So are the copies, into a table that may have been listed since.
+		t.cells(func(_ string, _, value int64) {
+			m.values[value].release(m.now(), func(at place) bool { return at.copiedTo == t.fullName() && m.mayTake(t) })
+		})
 	}
 }
 
@@ -499,8 +506,11 @@ func (m *model) command(given Spec, from uint64) error {
 		return err
 	}
 	var sent map[string]string
+	var inherited []string
 	if isCalm {
 		sent = m.sending()
+	} else if m.rules != nil {
+		inherited = m.statusAt(m.observedTS).Inherited
 	}
 	if isSeek && !resolved.HistoryLost && len(resolved.NewlySent) > 0 {
 		m.failf("a seek sends more")
@@ -525,7 +535,7 @@ func (m *model) command(given Spec, from uint64) error {
 	m.markPast(former)
 	if command.Former != nil && start <= command.CheckedTS {
 		m.checkOnlyNamedAreSent(given, resolved)
-		m.checkCommand(given)
+		m.checkCommand(given, former, inherited)
 	} else if command.Former != nil {
 		m.lostTS, m.horizon = m.now(), start // No list answers for an earlier time.
 		clear(m.sentLives)
@@ -736,6 +746,7 @@ func playScript(seed uint64, script *script, counts map[string]int, run func(*mo
 	m.sentLives, m.hasWaited, m.narrowedTS = make(map[int64]bool), make(map[string]bool), make(map[int64]uint64)
 	m.states, m.values, m.rules, m.horizon = make([]modelState, 1), []*modelValue{{}}, new(Rules), 1
 	m.swappedInTS, m.undone, m.staysClose = make(map[int64]uint64), make(map[int64][][2]uint64), seed >= firstCloseSeed
+	m.isLeftover = make(map[int64]bool)
 	m.oddTS, m.droppedColumnTS, m.flashbacks = make(map[int64]uint64), make(map[int64]uint64), make(map[uint64]bool)
 	m.source, m.movesTenant, m.isRich = rand.NewPCG(seed, 59), seed >= firstMovingSeed && seed < firstRichSeed, seed >= firstRichSeed
 	if m.Rand = rand.New(m.source); m.isRich {

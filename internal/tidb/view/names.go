@@ -47,8 +47,9 @@ func isToolsTable(name tableName) bool {
 	return isMarked && (utf8.RuneCountInString(rest) == 63 || slices.Contains(toolsEnds, rest[max(len(rest)-4, 0):]))
 }
 
-func isLeftoverOf(name, original tableName) bool {
-	return leftover.MatchString(name) && findOriginal(name, func(other tableName) bool { return other == original }) != ""
+// standsFor reports whether a name is of some kind that a tool uses, for that table.
+func standsFor(name, original tableName, kind *regexp.Regexp) bool {
+	return isToolsTable(name) && kind.MatchString(name) && findOriginal(name, func(other tableName) bool { return other == original }) != ""
 }
 
 // originalOf returns the table for which a tool would use that name, or "". A name that a rule has is no tool's.

@@ -62,7 +62,7 @@ func (s *resolver) narrows() bool {
 
 // carrier returns the version that goes on with v's rows, or nil.
 func (v *version) carrier() *version {
-	if v.replacement != nil && (v.next == nil || isLeftoverOf(nameOf(v.next.table), nameOf(v.table))) {
+	if v.replacement != nil && (v.next == nil || standsFor(nameOf(v.next.table), nameOf(v.table), leftover)) {
 		return v.replacement
 	}
 	return v.next
@@ -163,7 +163,7 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 			}
 		}
 	}
-	if next := v.next; next != nil && (next == v.carrier() || !s.isMereLeftover(next)) {
+	if next := v.next; next != nil && !s.leavesMereLeftover(v) {
 		f.isExcluded = s.fateOf(next).isExcluded
 		if follow(next, asAltered); next.isRestored {
 			hide(next, asRestored)
@@ -187,6 +187,10 @@ func (s *resolver) inheritFate(v *version, f *fate) {
 				f.tests = append(f.tests, test.before(v.namesake.table, v.table, asCopied))
 			}
 		}
+	}
+	if v.revived != nil {
+		f.isExcluded = f.isExcluded || s.fateOf(v.revived).isExcluded
+		narrow(v.revived, asAltered)
 	}
 	if v.replacement != nil {
 		f.isExcluded = f.isExcluded || s.fateOf(v.replacement).isExcluded
@@ -228,9 +232,12 @@ func renamedByTool(original, copied *fairfeedv1.Table) iter.Seq2[*fairfeedv1.Col
 	}
 }
 
-// isMereLeftover reports whether a table only ever has the name of a tool's leftover. A pattern that excludes that says nothing of its original.
-func (s *resolver) isMereLeftover(v *version) bool {
-	for ; v != nil; v = v.next {
+// leavesMereLeftover reports whether a tool replaces v, which from then on only ever has a leftover's name. A pattern that excludes that says nothing of v.
+func (s *resolver) leavesMereLeftover(v *version) bool {
+	if first := v.shadowBefore(); v.next == v.carrier() || first == nil || !standsFor(nameOf(first.table), nameOf(v.table), shadow) {
+		return false
+	}
+	for v = v.next; v != nil; v = v.next {
 		if name := nameOf(v.table); !leftover.MatchString(name) || s.rules.excludesByName(name) || s.rules.singlesOut(name) {
 			return false
 		}

@@ -57,7 +57,8 @@ type version struct {
 	table        *fairfeedv1.Table
 	since, until uint64
 	// It came from previous, and became next. replacement took its name, or namesake did after it was dropped.
-	previous, next, replacement, namesake *version
+	// revived has got its id back by a flashback, after it had taken another.
+	previous, next, replacement, namesake, revived *version
 	// isRestored says that a flashback has put it in place.
 	isRestored bool
 	// taken has the physical ids with rows that an exchange has brought from a table of which the command withholds more.
@@ -84,9 +85,9 @@ type resolver struct {
 	Resolution
 	// given is nil unless there is a command.
 	rules, given *Rules
-	// ended is in order of time, and last has those at the end of the trail. present and dropped are by id.
-	ended, last      []*version
-	present, dropped map[int64]*version
+	// ended is in order of time, and last has those at the end of the trail. present, dropped and renumbered are by id.
+	ended, last                  []*version
+	present, dropped, renumbered map[int64]*version
 	// named has the last version that had each name.
 	named      map[tableName]*version
 	start, end uint64
@@ -160,7 +161,7 @@ func (s *resolver) mayHaveLostTable() bool {
 func (s *resolver) follow(trail Trail) {
 	first, former := trail[0](), s.Former
 	s.start, s.end, s.present, s.dropped = first.TS, first.TS, make(map[int64]*version), make(map[int64]*version)
-	s.HistoryLost, s.named = s.start > max(s.CheckedTS, s.PositionTS), make(map[tableName]*version)
+	s.HistoryLost, s.named, s.renumbered = s.start > max(s.CheckedTS, s.PositionTS), make(map[tableName]*version), make(map[int64]*version)
 	for _, c := range first.Changes {
 		v := &version{table: c.After, since: s.start}
 		s.present[c.After.Id], s.named[nameOf(c.After)] = v, v
@@ -205,6 +206,9 @@ func (s *resolver) take(step Step) {
 		} else if dropped := s.dropped[c.After.Id]; dropped != nil && dropped.next == nil {
 			dropped.next = v
 		}
+		if former := s.renumbered[c.After.Id]; former != nil && former.revived == nil && (c.Before == nil || c.Replaced) {
+			former.revived = v
+		}
 		if holder := holders[nameOf(c.After)]; holder != nil && holder != v.previous {
 			holder.replacement = v
 		} else if last := s.named[nameOf(c.After)]; last != nil && s.dropped[last.table.Id] == last && last.next == nil {
@@ -222,6 +226,8 @@ func (s *resolver) take(step Step) {
 			before.until, s.ended = step.TS, append(s.ended, before)
 			if delete(s.present, c.Before.Id); c.After == nil {
 				s.dropped[c.Before.Id] = before
+			} else if c.After.Id != c.Before.Id {
+				s.renumbered[c.Before.Id] = before
 			}
 		}
 	}
@@ -498,8 +504,15 @@ func narrowsMore(entry *catalogv1.ListedTable) bool {
 
 // CheckRecord fails if a trail that begins at RecordedTS does so with other tables than the command saw. A restore can backdate DDLs.
 func (r *Rules) CheckRecord(trail Trail) error {
-	before := r.list.recordedTS - 1
-	if r.settledUpTo(before).CheckTrail(trail[:1], before) != nil {
+	before, first, shedSum := r.list.recordedTS-1, trail[0](), uint64(0)
+	first.Changes = slices.DeleteFunc(slices.Clone(first.Changes), func(c *fairfeedv1.TableChange) bool {
+		isShed := r.list.shedSum != 0 && r.list.byName[nameOf(c.After)] == nil && r.needsNoEntry(nameOf(c.After))
+		if isShed {
+			shedSum += hashOf(r.byName(c.After).record())
+		}
+		return isShed
+	})
+	if shedSum != r.list.shedSum || r.settledUpTo(before).CheckTrail(TrailOf(first), before) != nil {
 		return errors.New("a restore has changed its tables as of before they were listed; seek it to now with a snapshot, which lists them again")
 	}
 	return nil

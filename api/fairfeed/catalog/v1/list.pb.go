@@ -158,7 +158,9 @@ type AllowList struct {
 	// The upgrade from format 4 has put *.* among its rules for new tables, and no operator.
 	IsUpgraded bool `protobuf:"varint,14,opt,name=is_upgraded,json=isUpgraded,proto3" json:"is_upgraded,omitempty"`
 	// When the entries recorded their tables, or 0 in a list of format 4.
-	RecordedTs    uint64 `protobuf:"varint,15,opt,name=recorded_ts,json=recordedTs,proto3" json:"recorded_ts,omitempty"`
+	RecordedTs uint64 `protobuf:"varint,15,opt,name=recorded_ts,json=recordedTs,proto3" json:"recorded_ts,omitempty"`
+	// The sum of the hashes of the present tables' entries for which it had no room.
+	ShedSum       uint64 `protobuf:"fixed64,16,opt,name=shed_sum,json=shedSum,proto3" json:"shed_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *AllowList) GetIsUpgraded() bool {
 func (x *AllowList) GetRecordedTs() uint64 {
 	if x != nil {
 		return x.RecordedTs
+	}
+	return 0
+}
+
+func (x *AllowList) GetShedSum() uint64 {
+	if x != nil {
+		return x.ShedSum
 	}
 	return 0
 }
@@ -802,7 +811,7 @@ var File_fairfeed_catalog_v1_list_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\x9b\x05\n" +
+	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xb6\x05\n" +
 	"\tAllowList\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x19\n" +
 	"\bsince_ts\x18\x02 \x01(\x04R\asinceTs\x128\n" +
@@ -825,7 +834,8 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\vis_upgraded\x18\x0e \x01(\bR\n" +
 	"isUpgraded\x12\x1f\n" +
 	"\vrecorded_ts\x18\x0f \x01(\x04R\n" +
-	"recordedTs\"H\n" +
+	"recordedTs\x12\x19\n" +
+	"\bshed_sum\x18\x10 \x01(\x06R\ashedSum\"H\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vORIGIN_OPEN\x10\x01\x12\x15\n" +
