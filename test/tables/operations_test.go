@@ -463,7 +463,11 @@ func (o *operator) exportOrImport() error {
 			return o.api.DeleteSubscription(o.ctx, &fairfeedv1.DeleteSubscriptionRequest{Name: o.name})
 		})
 		if err == nil || tries > 1 && status.Code(err) == codes.NotFound { // An earlier try may have taken effect.
-			_, err = insist(o.ctx, func() (any, error) { return o.api.ImportSubscriptions(o.ctx, export) })
+			restore := func() (any, error) { return o.api.ImportSubscriptions(o.ctx, export) }
+			if _, err = insist(o.ctx, restore); strings.Contains(status.Convert(err).Message(), "has withheld data") {
+				export.Claim = true
+				_, err = insist(o.ctx, restore)
+			}
 		}
 		return err
 	}

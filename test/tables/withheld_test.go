@@ -52,6 +52,12 @@ func TestWhatIsWithheldStaysSo(t *testing.T) {
 			n.expect(`consume; test -z "$(grep whole $n.out)"; sub describe`, "online.notes")
 			n.expect(`sub change --add-table $n.notes; consume`, "whole")
 		},
+		"exported": func(n narrowed) {
+			n.expect(`sub create --table $n.users --columns '!ssn'; fairfeed subscription export all.json
+				python3 -c 'import json; e = json.load(open("all.json")); e["subscriptions"] = [s for s in e["subscriptions"] if s["spec"]["name"] == "exported"]; json.dump(e, open("exported.json", "w"))'
+				sub change --force --columns '!ssn, !name'; sub delete --force
+				if fairfeed subscription import exported.json 2>&1; then exit 1; fi; fairfeed subscription import --claim exported.json`, "has withheld data")
+		},
 		"ghost": func(n narrowed) {
 			n.expect(`create --columns "$n.users: !ssn, !name" --new-tables "$n.*"; consume`)
 			n.commit(`CREATE TABLE _users_ghc (hint TEXT); CREATE TABLE _users_gho LIKE users; ALTER TABLE _users_gho ADD a INT DEFAULT 7;

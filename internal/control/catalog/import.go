@@ -108,7 +108,9 @@ func (c *Catalog) review(ctx context.Context, all []*restoring, force bool) erro
 	answers, err := c.Owner.AskForImports(ctx, convert.Each(all, func(r *restoring) Standing { return r.Exported }), force)
 	for i, answer := range answers {
 		all[i].acceptance.permit, all[i].refusal = answer.Permit, answer.Refusal
-		all[i].Recall(answer.History, safepoint)
+		if all[i].Recall(answer.History, safepoint); !force {
+			all[i].refusal = cmp.Or(answer.Refusal, all[i].CheckWithheld(answer.History.Claim))
+		}
 	}
 	return err
 }

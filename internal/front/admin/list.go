@@ -76,7 +76,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 		return nil, invalidIf(err)
 	}
 	change.List, change.ListDiffers, change.ListAdds = resolved.List, resolved.Differs, resolved.AddsTables
-	change.ListAdmits, change.ListRolls = resolved.Admits, resolved.Turns && !command.IsExact
+	change.ListAdmits, change.ListRolls, change.ListWithholds = resolved.Admits, resolved.Turns && !command.IsExact, resolved.Withholds
 	listed := listChange(rules, resolved)
 	if resolved.Withholds {
 		listed.Kept = keptBy(sub.Options().Sink)
@@ -178,7 +178,7 @@ func (s *Service) skipRenames(
 ) (*catalog.Subscription, *fairfeedv1.ListChange, error) {
 	acked := s.cfg.Catalog.Progress(sub)
 	checked := s.cfg.Tables.CheckedTS(sub, rules, acked)
-	if req.Ts != 0 && req.Ts <= checked || sub.Rules().DropsRenamed {
+	if req.Ts != 0 && req.Ts <= checked || sub.Rules().DropsRenamed && !sub.Rules().StopsAtSwaps {
 		return sub, nil, nil
 	}
 	now, err := s.cfg.Catalog.Now(ctx)

@@ -16,8 +16,11 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// conditionMoved is one reason for which a table waits.
-const conditionMoved = "another column now has a name that --where tests"
+// Two reasons for which a table waits.
+const (
+	conditionMoved = "another column now has a name that --where tests"
+	swappedIn      = "another table has been swapped in under its name"
+)
 
 // move is what a commit does to a table that it leaves in the store.
 type move struct {
@@ -115,12 +118,14 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 		}
 	case c.Replaced && r.withholds && m.regainsColumn(): // No command has seen it, so none has said that it would be sent.
 		unknown = "a flashback has brought back a column that it had lost"
+	case c.Replaced && r.withholds && r.list.formerSelf(c.After).GetWidenedTs() != 0: // It may have been cleaned for that.
+		unknown = "a flashback may have brought back values from before a change admitted them"
 	case before.table == nil:
 	case before.name == m.byName.name && m.byName.sent && !before.sent && isToolsTable(before.name):
 		unknown = cmp.Or(before.entry.Waits, "it has come to look like an earlier table of its name")
 	case before.name == m.byName.name:
 		entry.Listed, entry.Waits = entry.Listed || before.entry.Listed, cmp.Or(before.entry.Waits, entry.Waits)
-	case before.shadowOf == m.byName.name && isToolsSwap: // The one exception: nothing shows where its rows are from.
+	case r.isShadowOf(before, m.byName.name) && isToolsSwap: // The one exception: nothing shows where its rows are from.
 		from(m.holder, asCopied, "")
 	case !before.allowed && before.entry.Waits == "" && !r.withholds && m.isReplaced && leftover.MatchString(m.byName.name):
 		// The wildcard that matches a tool's leftover table has sent the same values from its shadow table.
@@ -147,7 +152,23 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	} else if unknown != "" && self != nil {
 		r.pass(r.under(recorded(self), self), c.After, entry, pairingOf(self.Id == c.After.Id))
 	}
+	if unknown != "" {
+		r.passGone(c.After, entry)
+	}
 	m.heir = r.under(c.After, entry)
+}
+
+// passGone gives a table that has been recovered what was withheld of it.
+func (r *Rules) passGone(table *fairfeedv1.Table, entry *catalogv1.ListedTable) {
+	if self := r.list.gone[table.Id]; self != nil {
+		r.pass(r.under(recorded(self), self), table, entry, asAltered)
+	}
+}
+
+// isShadowOf reports whether v has been held to a table's rules. Where a wildcard admits both, __t_new has those of _t, and may be t's.
+func (r *Rules) isShadowOf(v view, name tableName) bool {
+	return v.shadowOf == name || v.shadowOf != "" && standsFor(v.name, name, shadow) && slices.Equal(r.named(name), r.named(v.shadowOf)) &&
+		!narrowsMore(cmp.Or(r.list.byName[name], noEntry))
 }
 
 // regainsColumn reports whether a flashback gives the table a column that its name would let out.
@@ -373,14 +394,18 @@ func (v view) namesLeftOut(column string) bool {
 // checkLoses fails if a rename would take a table's rows from the copy.
 func (r *Rules) checkLoses(m move) error {
 	switch {
-	case m.holder.sent && !m.before.sent && r.spec.StopsAtSwaps:
-		return m.byName.errorf("another table has been swapped in under its name; %s%s to send that one", remedy, tableFlag("--add-table", m.byName.name))
+	case r.stopsAtSwap(m):
+		return &question{problem: m.byName.errorf(swappedIn).Error(), tables: []tableName{m.byName.name}}
 	case m.holder.sent && !m.byName.sent:
 		return errLeaves(m.byName.name, m.byName.name, "")
 	case r.isMissed(m) && !m.byName.sent && (!r.spec.DropsRenamed || m.before.name == m.byName.name):
 		return errLeaves(m.before.name, m.byName.name, "")
 	}
 	return nil
+}
+
+func (r *Rules) stopsAtSwap(m move) bool {
+	return m.holder.sent && !m.before.sent && r.spec.StopsAtSwaps
 }
 
 // isMissed reports whether a copy would miss the table if that were no longer sent.

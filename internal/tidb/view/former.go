@@ -181,7 +181,9 @@ func (r *Rules) replay(former *Rules, trail Trail, isBlind bool) *Rules {
 	if l.scansUntilTS = max(l.scansUntilTS, former.list.scansUntilTS); slices.ContainsFunc(slices.Concat(s.ended, s.last), (*version).hasTaken) {
 		l.scansUntilTS = max(l.scansUntilTS, r.list.since) // The command may not have seen that exchange, and then owes no rows for it.
 	}
-	s.settle(&l, r.list.since)
+	if s.settle(&l, r.list.since); s.turnsAtStray(r.with(&l)) {
+		l.scansUntilTS = max(l.scansUntilTS, s.end)
+	}
 	return r.with(&l)
 }
 

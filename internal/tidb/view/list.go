@@ -41,6 +41,7 @@ type list struct {
 
 	byName  map[tableName]*catalogv1.ListedTable
 	byID    map[int64]*catalogv1.ListedTable
+	gone    map[int64]*catalogv1.ListedTable
 	awaited map[string]bool
 	// verdicts and past are by id.
 	verdicts map[int64][]*verdict
@@ -54,7 +55,7 @@ type list struct {
 func newList() *list {
 	return &list{
 		byName: make(map[tableName]*catalogv1.ListedTable), byID: make(map[int64]*catalogv1.ListedTable), awaited: make(map[string]bool),
-		verdicts: make(map[int64][]*verdict), past: make(map[int64][]*catalogv1.ListedTable),
+		verdicts: make(map[int64][]*verdict), past: make(map[int64][]*catalogv1.ListedTable), gone: make(map[int64]*catalogv1.ListedTable),
 	}
 }
 
@@ -84,6 +85,9 @@ func listOf(stored *catalogv1.AllowList) (*list, error) {
 	for _, entry := range stored.Past {
 		l.past[entry.Id] = append(l.past[entry.Id], entry)
 	}
+	for _, entry := range stored.Gone {
+		l.gone[entry.Id] = entry
+	}
 	for _, key := range stored.Awaited {
 		l.awaited[key] = true
 	}
@@ -105,6 +109,9 @@ func (l *list) proto() *catalogv1.AllowList {
 	for _, id := range slices.Sorted(maps.Keys(l.past)) {
 		stored.Past = append(stored.Past, l.past[id]...)
 	}
+	for _, id := range slices.Sorted(maps.Keys(l.gone)) {
+		stored.Gone = append(stored.Gone, l.gone[id])
+	}
 	l.encodeVerdicts(stored)
 	return stored
 }
@@ -120,7 +127,7 @@ func (r *Rules) Encode() ([]byte, error) {
 	}
 	encoded, err := compress(mark, stored)
 	if err != nil {
-		stored.Tables = slices.DeleteFunc(stored.Tables, func(entry *catalogv1.ListedTable) bool {
+		stored.Gone, stored.Tables = nil, slices.DeleteFunc(stored.Tables, func(entry *catalogv1.ListedTable) bool {
 			isShed := (r.permits(entry.Name) || r.excludes(entry.Name)) && !narrowsMore(entry)
 			if isShed && entry.Id != 0 && r.needsNoEntry(entry.Name) {
 				stored.ShedSum += hashOf(entry)

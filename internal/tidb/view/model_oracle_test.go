@@ -343,7 +343,7 @@ func (m *model) publish(former modelRules, resolved Resolution, from, to uint64)
 			m.grantedLives[t.life] = true
 			t.cells(func(column string, tenant, value int64) {
 				if shown[value] { // A seek names nothing. After lost history it must know all that ids can show.
-					isAsItWas := resolved.HistoryLost && m.wasOpen(former, t, column, tenant)
+					isAsItWas := resolved.HistoryLost && m.wasOpen(former, to, t, column, tenant)
 					m.values[value].release(since, func(at place) bool {
 						return !resolved.HistoryLost || at.copiedTo != "" || isAsItWas && at.since > former.ts
 					})
@@ -356,8 +356,18 @@ func (m *model) publish(former modelRules, resolved Resolution, from, to uint64)
 	}
 }
 
-// wasOpen reports whether a table had just its present ids at a former command, and nothing withheld one of its cells then.
-func (m *model) wasOpen(former modelRules, t *modelTable, column string, tenant int64) bool {
+// wasOpen reports whether a table had, where its history begins, just its ids of a former command, and nothing withheld one of its cells then.
+func (m *model) wasOpen(former modelRules, begin uint64, t *modelTable, column string, tenant int64) bool {
+	for _, first := range m.states[begin].tables {
+		life := first.life
+		for life != t.life && m.swappedInTS[m.heirs[life]] > begin {
+			life = m.heirs[life]
+		}
+		if i := slices.IndexFunc(first.Columns, func(c *fairfeedv1.Column) bool { return c.Comment == t.column(column).Comment }); life == t.life && i >= 0 {
+			t, column = first, first.Columns[i].Name
+			break
+		}
+	}
 	var then *modelTable
 	for _, other := range m.states[former.ts].tables {
 		if other.Id == t.Id {
@@ -560,6 +570,7 @@ func (m *model) checkPresent(ts uint64) {
 // What is sent both before the stop and after the command is owed in between, unless it has a name that is withheld there.
 func (m *model) checkCommand(given Spec, former modelRules, inherited []string) {
 	shown, status := m.shownNow(), m.statusAt(m.now())
+	m.checkSwapIsAnswered(given)
 	for _, was := range m.states[m.observedTS].tables {
 		t := m.findLife(m.now(), was.life)
 		if t == nil || !m.spec.follows(t.fullName()) || shown == nil {
@@ -591,6 +602,22 @@ func (m *model) checkCommand(given Spec, former modelRules, inherited []string) 
 					m.owed[[2]uint64{ts, uint64(value)}] = true
 				}
 			})
+		}
+	}
+}
+
+// checkSwapIsAnswered fails if a command sends a table that has been swapped in at a stop, and does not name it.
+func (m *model) checkSwapIsAnswered(given Spec) {
+	if !m.spec.StopsAtSwaps || m.observedTS == m.now() || m.states[m.observedTS+1].what != "swap" {
+		return
+	}
+	for _, was := range m.states[m.observedTS].tables {
+		t := m.find(was.fullName())
+		if t == nil || !m.sentLives[was.life] || m.sentLives[t.life] || m.findLife(m.observedTS+1, t.life) != t || m.findLife(m.observedTS, t.life) == t {
+			continue
+		}
+		if m.rules.Sends(t.Table) && m.spec.follows(t.fullName()) && !strings.Contains(fmt.Sprint(given), t.fullName()) && len(given.Columns)+len(given.Where) == 0 {
+			m.failf("it passes the swap of %s", t.fullName())
 		}
 	}
 }

@@ -240,11 +240,17 @@ func (m *model) play() {
 	}
 }
 
-// markFlashback undoes the later moves. The deleted rows are written again.
+// markFlashback undoes the later moves. The deleted rows are written again, which is as if by SQL unless it undoes a DDL of their table.
 func (m *model) markFlashback() {
+	isNoticed := make(map[*modelValue]bool)
+	for _, t := range m.tables() {
+		if slices.ContainsFunc(m.states[m.now()].step.Changes, func(c *fairfeedv1.TableChange) bool { return c.After == t.Table }) && m.spec.needsList() {
+			t.cells(func(_ string, _, value int64) { isNoticed[m.values[value]] = true })
+		}
+	}
 	for _, v := range m.values {
 		v.movedTS = m.now()
-		v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted })
+		v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted && !isNoticed[v] })
 	}
 	for _, t := range m.tables() { // So are the copies, into a table that may have been listed since.
 		t.cells(func(_ string, _, value int64) {

@@ -224,6 +224,7 @@ func TestOrdinaryDDLOfATableWithAToolsNameStopsNoStream(t *testing.T) {
 		"a leftover with a timestamp":         {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "_t_20270110200000_del") + "> 5 yard.w a", "t(a)"},
 		"a second leftover":                   {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 yard.w a", "t(a)"},
 		"a second shadow table":               {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_gho", "__t_new") + "> 5 yard.w a", "t(a)"},
+		"that of an admitted table":           {"", "> 1 t a b", "||!shop.x*|shop.*", "> 4 u c; > 5 __u_new c; 4 u c > 4 _u_old c, 5 __u_new c > 5 u c", "t(a b) u(c)"},
 		"that of an excluded table":           {"", "> 1 t a b", "||!shop.t|*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 u c", "u(c)"},
 		"that one, truncated":                 {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
 	} {
@@ -414,5 +415,53 @@ func TestAToolDoesNotInheritAListedName(t *testing.T) {
 	spec.List = must(played("", steps[:1], "1 ||!shop.tmp*")).spec.List
 	if got := copyAfter(must(Parse(spec)), steps); got != "t(a b)" {
 		t.Errorf("it sends %q", got)
+	}
+}
+
+func TestATurnScansATableThatHasStrayedFromTheRules(t *testing.T) {
+	for ddls, scans := range map[string]bool{"2 u a > 2 yard.u a; 2 yard.u a > 2 u a": true, "2 u a > 2 v a; 2 v a > 2 u a": false} {
+		for _, position := range []string{"2", "4"} { // From the later, only a replay meets those DDLs.
+			steps := stepsOf("> 1 t a; > 2 u a; " + ddls)
+			rules, table := must(played("||!shop.x*", steps, position+" ||!shop.x*;shop.u")), steps[3].Changes[0].After
+			turn := &fairfeedv1.TableChange{Before: table, After: table}
+			if must(rules.Extend(TrailOf(append(trailOf(steps, 2), Step{TS: 5})...))).At(5).Amend(turn); turn.Snapshot != scans {
+				t.Errorf("from %s, after %s, the turn is %v", position, ddls, turn)
+			}
+		}
+	}
+}
+
+func TestOnlyItsAnswerPassesAStopAtASwap(t *testing.T) {
+	steps := append(stepsOf("> 1 t a, > 2 yard.t a; 1 t a > 1 yard.u a, 2 yard.t a > 2 t a"), Step{TS: 3})
+	spec := Spec{Tables: []string{"shop.t"}, StopsAtSwaps: true}
+	former := must(resolve(spec, Command{}, steps[0]))
+	for given, passes := range map[string]bool{"shop.v": false, "shop.t": true, "-shop.t": true} {
+		spec.Tables = filter.Append([]string{"shop.t", "shop.w"}, []string{given})
+		if _, err := resolve(spec, Command{Former: former, CheckedTS: 1, Given: Spec{Tables: []string{given}}}, steps...); (err == nil) != passes {
+			t.Errorf("%s gives %v", given, err)
+		}
+	}
+	if _, err := former.Resolve(TrailOf(steps...), Command{Former: former, CheckedTS: 1}); err == nil {
+		t.Error("a seek passes it")
+	}
+}
+
+func TestARecoveredTableKeepsItsRulesThroughACommand(t *testing.T) {
+	steps := stepsOf("> 1 t a b; 1 t a b >; > 2 t a b; > 3 yard.v a; >> 1 back a b")
+	for _, position := range []uint64{4, 5} {
+		former := must(played("shop.t: !b", steps[:3], "3 "))
+		command := Command{Former: former, CheckedTS: position, Given: Spec{Tables: []string{"shop.back"}}}
+		if got := shown(must(resolve(specOf("shop.t: !b||shop.back"), command, trailOf(steps, position)...)), steps[4].Changes[0].After); got != "a" {
+			t.Errorf("from %d it has the columns %s", position, got)
+		}
+	}
+}
+
+func TestAFlashbackStopsAtATableThatAChangeHasAdmitted(t *testing.T) {
+	steps := stepsOf("> 1 t a; > 2 u a; > 3 yard.v a; 1 t a b > 1 t a; 2 u a b > 2 u a")
+	steps[3].Changes[0].Replaced, steps[4].Changes[0].Replaced = true, true
+	rules := must(played("||!shop.x*", steps[:2], "2 ||!shop.x*;shop.u"))
+	if rules.Check(steps[3]) != nil || rules.Check(steps[4]) == nil {
+		t.Error("it must stop at just the admitted table")
 	}
 }

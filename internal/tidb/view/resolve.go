@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
@@ -76,7 +78,9 @@ type version struct {
 	// isAnswered says that the command names it, and so answers its stop.
 	stop       stop
 	isAnswered bool
-	fate       *fate
+	// isWidened says that a change sends some of it that was withheld.
+	isWidened bool
+	fate      *fate
 }
 
 // resolver makes the list of rules.
@@ -89,7 +93,9 @@ type resolver struct {
 	ended, last                  []*version
 	present, dropped, renumbered map[int64]*version
 	// named has the last version that had each name.
-	named      map[tableName]*version
+	named map[tableName]*version
+	// strayed has the physical ids that have left the rules for tables. A stream forgets there that a change owes their rows.
+	strayed    map[int64]bool
 	start, end uint64
 	copies     copyFinder
 	// isBlind says that no list vouches for the trail. From trustedTS on, the names of tables do.
@@ -134,7 +140,7 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 			s.LeftOut = append(s.LeftOut, what+", before this command")
 		}
 	}
-	if s.Turns = len(s.rules.Turns(s.end-1, s.end)) > 0; s.Turns && s.IsExact {
+	if s.Turns = len(s.rules.Turns(s.end-1, s.end)) > 0; s.Turns && s.IsExact || s.turnsAtStray(s.rules) {
 		l.scansUntilTS = s.end
 	}
 	s.rules.succeed(s.Former, s.HorizonTS)
@@ -162,6 +168,7 @@ func (s *resolver) follow(trail Trail) {
 	first, former := trail[0](), s.Former
 	s.start, s.end, s.present, s.dropped = first.TS, first.TS, make(map[int64]*version), make(map[int64]*version)
 	s.HistoryLost, s.named, s.renumbered = s.start > max(s.CheckedTS, s.PositionTS), make(map[tableName]*version), make(map[int64]*version)
+	s.strayed = make(map[int64]bool)
 	for _, c := range first.Changes {
 		v := &version{table: c.After, since: s.start}
 		s.present[c.After.Id], s.named[nameOf(c.After)] = v, v
@@ -216,6 +223,7 @@ func (s *resolver) take(step Step) {
 		}
 	}
 	s.noteTaken(step, next)
+	s.noteStrayed(step)
 	if step.TS > s.Former.list.ts {
 		for m := range s.Former.At(step.TS).moves(step, s.was) {
 			s.inherit(next[m.byName.table.Id], m)
@@ -234,6 +242,33 @@ func (s *resolver) take(step Step) {
 	for id, v := range next {
 		s.present[id], s.named[nameOf(v.table)] = v, v
 	}
+}
+
+func (s *resolver) noteStrayed(step Step) {
+	left := make(map[int64]bool)
+	for _, isBefore := range []bool{true, false} {
+		for _, c := range step.Changes {
+			table := c.After
+			if isBefore {
+				table = c.Before
+			}
+			if table != nil && s.rules.tables().Matches(table.Database, table.Name) {
+				for _, id := range schema.PhysicalIDs(table) {
+					left[id] = isBefore
+				}
+			}
+		}
+	}
+	for id, hasLeft := range left {
+		s.strayed[id] = s.strayed[id] || hasLeft
+	}
+}
+
+// turnsAtStray reports whether r sends something else from the end of the trail on, of a table that has strayed.
+func (s *resolver) turnsAtStray(r *Rules) bool {
+	return slices.ContainsFunc(r.Turns(s.end-1, s.end)[s.end], func(id int64) bool {
+		return s.present[id] != nil && slices.ContainsFunc(schema.PhysicalIDs(s.present[id].table), func(id int64) bool { return s.strayed[id] })
+	})
 }
 
 // was returns a table as the former rules have it at this point of the trail.
@@ -259,6 +294,10 @@ func (s *resolver) inherit(v *version, m move) {
 		if former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied); !former.withholds && original.until == 0 {
 			v.entry.Waits = cmp.Or(v.entry.Waits, original.entry.Waits)
 		}
+	}
+	if v.since > s.CheckedTS && former.stopsAtSwap(m) && v.entry.Waits == "" {
+		v.entry = terms(v.entry)
+		v.entry.Waits = swappedIn
 	}
 	v.followed = v.entry
 	is, holder := former.under(v.table, v.entry), s.present[m.holder.table.GetId()]
@@ -298,6 +337,7 @@ func (s *resolver) recall(v *version) {
 	}
 	v.entry = terms(v.entry)
 	isSame := self.GetId() == v.table.Id && within(schema.PhysicalIDs(v.table), schema.PhysicalIDs(recorded(self)))
+	former.passGone(v.table, v.entry)
 	var then view
 	if self != nil {
 		then = former.under(recorded(self), self)
@@ -337,7 +377,7 @@ func (s *resolver) admit() error {
 			v.entry.IsLeftover = false
 			is = s.rules.under(v.table, v.entry)
 		}
-		v.isTracked = v.isTracked || was.sent
+		v.isTracked, v.isWidened = v.isTracked || was.sent, s.Former.withholds && is.allowed && is.reveals(was) != ""
 		v.isAnswered = is.sent && (v.stop.waits || len(v.stop.lenders) > 0) && s.names(was)
 		if !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost {
 			return errLeaves(v.lost, is.name, v.entry.Waits, s.lostBesides(v)...)
@@ -406,7 +446,9 @@ func (s *resolver) givesByName(name tableName) bool {
 
 // names reports whether the command answers for a table: it has its name, replaces the condition that has moved, or ends all withholding.
 func (s *resolver) names(was view) bool {
-	if s.isSeek {
+	if was.entry.GetWaits() == swappedIn { // After lost history, only the confirmed tables can answer where there is no list.
+		return !s.isSeek && s.givesByName(was.name) || !s.rules.spec.StopsAtSwaps || s.HistoryLost && !s.rules.withholds
+	} else if s.isSeek {
 		return false
 	}
 	isRetested := was.table != nil && was.entry.Waits == conditionMoved && !within(was.conditions(), s.rules.under(was.table, was.entry).conditions())
@@ -484,6 +526,11 @@ func (s *resolver) makeList(awaited []string) *list {
 	for _, version := range s.last {
 		v := r.under(version.table, version.entry)
 		entry, concerns := v.record(), version.isTracked || r.tables().Matches(splitName(v.name))
+		if ts := former.list.formerSelf(v.table).GetWidenedTs(); version.isWidened {
+			entry.WidenedTs = s.end
+		} else if ts > s.HorizonTS {
+			entry.WidenedTs = ts
+		}
 		switch delete(l.byName, v.name); {
 		case v.sent && r.withholds, r.excludes(v.name), v.leftoverOf != "", concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):
@@ -492,6 +539,14 @@ func (s *resolver) makeList(awaited []string) *list {
 	}
 	for _, entry := range l.byName {
 		l.add(entry)
+	}
+	for _, all := range []map[int64]*catalogv1.ListedTable{former.list.byID, former.list.gone} {
+		for id, entry := range all {
+			if until := cmp.Or(entry.UntilTs, s.end); s.present[id] == nil && len(entry.Columns)+len(entry.Tested) > 0 && until > s.HorizonTS {
+				l.gone[id] = proto.CloneOf(entry)
+				l.gone[id].UntilTs = until
+			}
+		}
 	}
 	s.settle(l, s.end)
 	return l

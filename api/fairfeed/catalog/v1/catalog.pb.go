@@ -159,7 +159,9 @@ type Claim struct {
 	RulesDigest []byte `protobuf:"bytes,40,opt,name=rules_digest,json=rulesDigest,proto3" json:"rules_digest,omitempty"`
 	// The last stamp at which a subscription of this name failed for a loss of the store's data, and whether it has yet to be sought.
 	LossStamp uint64 `protobuf:"varint,41,opt,name=loss_stamp,json=lossStamp,proto3" json:"loss_stamp,omitempty"`
-	Lost      bool   `protobuf:"varint,42,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The epoch of the subscription's last change that withheld something which it had sent.
+	WithheldEpoch uint64 `protobuf:"varint,60,opt,name=withheld_epoch,json=withheldEpoch,proto3" json:"withheld_epoch,omitempty"`
+	Lost          bool   `protobuf:"varint,42,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The latest first.
 	Replays []*Replay `protobuf:"bytes,12,rep,name=replays,proto3" json:"replays,omitempty"`
 	// For a catalog, the terms of its GC hold.
@@ -320,6 +322,13 @@ func (x *Claim) GetRulesDigest() []byte {
 func (x *Claim) GetLossStamp() uint64 {
 	if x != nil {
 		return x.LossStamp
+	}
+	return 0
+}
+
+func (x *Claim) GetWithheldEpoch() uint64 {
+	if x != nil {
+		return x.WithheldEpoch
 	}
 	return 0
 }
@@ -1047,7 +1056,8 @@ type Head struct {
 	// Whether the failure is a loss of the store's data, which only a seek clears.
 	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	// As in a Claim.
-	LossStamp uint64 `protobuf:"varint,131,opt,name=loss_stamp,json=lossStamp,proto3" json:"loss_stamp,omitempty"`
+	LossStamp     uint64 `protobuf:"varint,131,opt,name=loss_stamp,json=lossStamp,proto3" json:"loss_stamp,omitempty"`
+	WithheldEpoch uint64 `protobuf:"varint,220,opt,name=withheld_epoch,json=withheldEpoch,proto3" json:"withheld_epoch,omitempty"`
 	// The shards up to this id were there when its copy last began. An earlier release left it 0.
 	LastShardId uint64 `protobuf:"varint,133,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	// When it was imported. Later sessions and generations are numbered from here, above any used before.
@@ -1303,6 +1313,13 @@ func (x *Head) GetLost() bool {
 func (x *Head) GetLossStamp() uint64 {
 	if x != nil {
 		return x.LossStamp
+	}
+	return 0
+}
+
+func (x *Head) GetWithheldEpoch() uint64 {
+	if x != nil {
+		return x.WithheldEpoch
 	}
 	return 0
 }
@@ -2442,7 +2459,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"former_ids\x18\x0f \x03(\x04R\tformerIds\x12'\n" +
 	"\x0fhas_predecessor\x18\a \x01(\bR\x0ehasPredecessor\x120\n" +
 	"\x14holds_before_restore\x18\v \x03(\x04R\x12holdsBeforeRestore\x127\n" +
-	"\x18former_defaults_until_ts\x18\x10 \x01(\x04R\x15formerDefaultsUntilTsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xd4\b\n" +
+	"\x18former_defaults_until_ts\x18\x10 \x01(\x04R\x15formerDefaultsUntilTsJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\b\x10\vJ\x04\b\f\x10\x0f\"\xfb\b\n" +
 	"\x05Claim\x12\x1d\n" +
 	"\n" +
 	"catalog_id\x18\x01 \x01(\x04R\tcatalogId\x12\x14\n" +
@@ -2463,7 +2480,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"rows_stamp\x18\v \x01(\x04R\trowsStamp\x12!\n" +
 	"\frules_digest\x18( \x01(\fR\vrulesDigest\x12\x1d\n" +
 	"\n" +
-	"loss_stamp\x18) \x01(\x04R\tlossStamp\x12\x12\n" +
+	"loss_stamp\x18) \x01(\x04R\tlossStamp\x12%\n" +
+	"\x0ewithheld_epoch\x18< \x01(\x04R\rwithheldEpoch\x12\x12\n" +
 	"\x04lost\x18* \x01(\bR\x04lost\x125\n" +
 	"\areplays\x18\f \x03(\v2\x1b.fairfeed.catalog.v1.ReplayR\areplays\x12\x14\n" +
 	"\x05holds\x18\r \x03(\x04R\x05holds\x12\x1d\n" +
@@ -2534,7 +2552,7 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"noticed_ts\x18\x02 \x01(\x04R\tnoticedTs\"%\n" +
 	"\bSettings\x12\x19\n" +
-	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xa4\x16\n" +
+	"\bscan_cap\x18\x01 \x01(\rR\ascanCap\"\xcc\x16\n" +
 	"\x04Head\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -2559,7 +2577,8 @@ const file_fairfeed_catalog_v1_catalog_proto_rawDesc = "" +
 	"\arolling\x18\x0f \x01(\bR\arolling\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
-	"loss_stamp\x18\x83\x01 \x01(\x04R\tlossStamp\x12#\n" +
+	"loss_stamp\x18\x83\x01 \x01(\x04R\tlossStamp\x12&\n" +
+	"\x0ewithheld_epoch\x18\xdc\x01 \x01(\x04R\rwithheldEpoch\x12#\n" +
 	"\rlast_shard_id\x18\x85\x01 \x01(\x04R\vlastShardId\x12\x1b\n" +
 	"\timport_ts\x18\x15 \x01(\x04R\bimportTs\x12%\n" +
 	"\x0ecreated_digest\x18\x19 \x01(\fR\rcreatedDigest\x12!\n" +

@@ -160,7 +160,9 @@ type AllowList struct {
 	// When the entries recorded their tables, or 0 in a list of format 4.
 	RecordedTs uint64 `protobuf:"varint,15,opt,name=recorded_ts,json=recordedTs,proto3" json:"recorded_ts,omitempty"`
 	// The sum of the hashes of the present tables' entries for which it had no room.
-	ShedSum       uint64 `protobuf:"fixed64,16,opt,name=shed_sum,json=shedSum,proto3" json:"shed_sum,omitempty"`
+	ShedSum uint64 `protobuf:"fixed64,16,opt,name=shed_sum,json=shedSum,proto3" json:"shed_sum,omitempty"`
+	// The narrowed tables whose ids have gone, and may be recovered. Each has until_ts.
+	Gone          []*ListedTable `protobuf:"bytes,17,rep,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *AllowList) GetShedSum() uint64 {
 		return x.ShedSum
 	}
 	return 0
+}
+
+func (x *AllowList) GetGone() []*ListedTable {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
 }
 
 type FormerList struct {
@@ -574,6 +583,8 @@ type ListedTable struct {
 	Columns []*ListedColumn `protobuf:"bytes,9,rep,name=columns,proto3" json:"columns,omitempty"`
 	// The columns that its conditions test.
 	Tested []*ListedColumn `protobuf:"bytes,12,rep,name=tested,proto3" json:"tested,omitempty"`
+	// When a change last sent some of it that had been withheld, if a flashback can still go back to before that.
+	WidenedTs uint64 `protobuf:"varint,14,opt,name=widened_ts,json=widenedTs,proto3" json:"widened_ts,omitempty"`
 	// For a past version: when it began, and when the next one did.
 	SinceTs       uint64 `protobuf:"varint,10,opt,name=since_ts,json=sinceTs,proto3" json:"since_ts,omitempty"`
 	UntilTs       uint64 `protobuf:"varint,11,opt,name=until_ts,json=untilTs,proto3" json:"until_ts,omitempty"`
@@ -686,6 +697,13 @@ func (x *ListedTable) GetTested() []*ListedColumn {
 		return x.Tested
 	}
 	return nil
+}
+
+func (x *ListedTable) GetWidenedTs() uint64 {
+	if x != nil {
+		return x.WidenedTs
+	}
+	return 0
 }
 
 func (x *ListedTable) GetSinceTs() uint64 {
@@ -811,7 +829,7 @@ var File_fairfeed_catalog_v1_list_proto protoreflect.FileDescriptor
 
 const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\n" +
-	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xb6\x05\n" +
+	"\x1efairfeed/catalog/v1/list.proto\x12\x13fairfeed.catalog.v1\x1a\x1afairfeed/v1/fairfeed.proto\"\xec\x05\n" +
 	"\tAllowList\x12\x0e\n" +
 	"\x02ts\x18\x01 \x01(\x04R\x02ts\x12\x19\n" +
 	"\bsince_ts\x18\x02 \x01(\x04R\asinceTs\x128\n" +
@@ -835,7 +853,8 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"isUpgraded\x12\x1f\n" +
 	"\vrecorded_ts\x18\x0f \x01(\x04R\n" +
 	"recordedTs\x12\x19\n" +
-	"\bshed_sum\x18\x10 \x01(\x06R\ashedSum\"H\n" +
+	"\bshed_sum\x18\x10 \x01(\x06R\ashedSum\x124\n" +
+	"\x04gone\x18\x11 \x03(\v2 .fairfeed.catalog.v1.ListedTableR\x04gone\"H\n" +
 	"\x06Origin\x12\x16\n" +
 	"\x12ORIGIN_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vORIGIN_OPEN\x10\x01\x12\x15\n" +
@@ -871,7 +890,7 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\acolumns\x18\x02 \x03(\v2/.fairfeed.catalog.v1.PastCondition.ColumnsEntryR\acolumns\x1aO\n" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.fairfeed.v1.ColumnR\x05value:\x028\x01\"\xcd\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.fairfeed.v1.ColumnR\x05value:\x028\x01\"\xec\x03\n" +
 	"\vListedTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06listed\x18\x02 \x01(\bR\x06listed\x12\x14\n" +
@@ -885,7 +904,9 @@ const file_fairfeed_catalog_v1_list_proto_rawDesc = "" +
 	"\x02id\x18\a \x01(\x03R\x02id\x12'\n" +
 	"\x0fpartition_steps\x18\b \x03(\x12R\x0epartitionSteps\x12;\n" +
 	"\acolumns\x18\t \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\acolumns\x129\n" +
-	"\x06tested\x18\f \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\x06tested\x12\x19\n" +
+	"\x06tested\x18\f \x03(\v2!.fairfeed.catalog.v1.ListedColumnR\x06tested\x12\x1d\n" +
+	"\n" +
+	"widened_ts\x18\x0e \x01(\x04R\twidenedTs\x12\x19\n" +
 	"\bsince_ts\x18\n" +
 	" \x01(\x04R\asinceTs\x12\x19\n" +
 	"\buntil_ts\x18\v \x01(\x04R\auntilTs\"5\n" +
@@ -929,19 +950,20 @@ var file_fairfeed_catalog_v1_list_proto_depIdxs = []int32{
 	4,  // 2: fairfeed.catalog.v1.AllowList.verdicts:type_name -> fairfeed.catalog.v1.Verdict
 	3,  // 3: fairfeed.catalog.v1.AllowList.former:type_name -> fairfeed.catalog.v1.FormerList
 	0,  // 4: fairfeed.catalog.v1.AllowList.origin:type_name -> fairfeed.catalog.v1.AllowList.Origin
-	2,  // 5: fairfeed.catalog.v1.FormerList.list:type_name -> fairfeed.catalog.v1.AllowList
-	1,  // 6: fairfeed.catalog.v1.Verdict.table:type_name -> fairfeed.catalog.v1.Verdict.Table
-	5,  // 7: fairfeed.catalog.v1.Verdict.conditions:type_name -> fairfeed.catalog.v1.PastCondition
-	9,  // 8: fairfeed.catalog.v1.PastCondition.columns:type_name -> fairfeed.catalog.v1.PastCondition.ColumnsEntry
-	7,  // 9: fairfeed.catalog.v1.ListedTable.aliases:type_name -> fairfeed.catalog.v1.ColumnAlias
-	8,  // 10: fairfeed.catalog.v1.ListedTable.columns:type_name -> fairfeed.catalog.v1.ListedColumn
-	8,  // 11: fairfeed.catalog.v1.ListedTable.tested:type_name -> fairfeed.catalog.v1.ListedColumn
-	10, // 12: fairfeed.catalog.v1.PastCondition.ColumnsEntry.value:type_name -> fairfeed.v1.Column
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 5: fairfeed.catalog.v1.AllowList.gone:type_name -> fairfeed.catalog.v1.ListedTable
+	2,  // 6: fairfeed.catalog.v1.FormerList.list:type_name -> fairfeed.catalog.v1.AllowList
+	1,  // 7: fairfeed.catalog.v1.Verdict.table:type_name -> fairfeed.catalog.v1.Verdict.Table
+	5,  // 8: fairfeed.catalog.v1.Verdict.conditions:type_name -> fairfeed.catalog.v1.PastCondition
+	9,  // 9: fairfeed.catalog.v1.PastCondition.columns:type_name -> fairfeed.catalog.v1.PastCondition.ColumnsEntry
+	7,  // 10: fairfeed.catalog.v1.ListedTable.aliases:type_name -> fairfeed.catalog.v1.ColumnAlias
+	8,  // 11: fairfeed.catalog.v1.ListedTable.columns:type_name -> fairfeed.catalog.v1.ListedColumn
+	8,  // 12: fairfeed.catalog.v1.ListedTable.tested:type_name -> fairfeed.catalog.v1.ListedColumn
+	10, // 13: fairfeed.catalog.v1.PastCondition.ColumnsEntry.value:type_name -> fairfeed.v1.Column
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fairfeed_catalog_v1_list_proto_init() }

@@ -38,6 +38,8 @@ type Change struct {
 	// ListAdds says that the list has tables which were not sent.
 	// ListAdmits says that some of those were waiting, and ListRolls that no snapshot from before the change may stand for their rows.
 	ListAdds, ListAdmits, ListRolls bool
+	// ListWithholds says that it leaves out something that was sent.
+	ListWithholds bool
 	// IsUpgrade says that no operator has asked for it: it only lists the tables of an earlier release's rules.
 	IsUpgrade bool
 	// Parts is 0 unless the keys are to be divided anew.
@@ -300,6 +302,9 @@ func (change Change) head(e subscription.Standing, shape *subscription.Shape, ed
 	}
 	if change.applyTo(head.Spec); change.List != nil {
 		head.AllowList, head.Lineage, head.Rolling = change.List, nil, head.Rolling || head.Snapshot && change.ListRolls
+	}
+	if change.ListWithholds {
+		head.WithheldEpoch = head.AcceptTs
 	}
 	if change.mayNarrow() && head.Spec.Sink != "" { // It must drop what it holds or retries.
 		e.RestartSink(head)

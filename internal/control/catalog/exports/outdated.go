@@ -68,6 +68,15 @@ func (in *Import) Recall(known command.History, safepoint uint64) {
 	}
 }
 
+// CheckWithheld refuses an export whose rules would send what a later change has withheld.
+func (in *Import) CheckWithheld(claim *catalogv1.Claim) error {
+	if in.IsMend || claim.GetSubscriptionId() != in.head.Id || claim.WithheldEpoch <= in.Exported.Epoch {
+		return nil
+	}
+	return fail.Refused("a change of subscription %q at %s has withheld data that this export would send again; import a later export, "+
+		"or remove this entry and create it again, or give --claim to go back to the export's rules", in.Exported.Name, fail.DescribeTS(claim.WithheldEpoch))
+}
+
 // rewind is for one that takes only changes. A later replay has put old changes over newer ones,
 // and a clear has taken some away. So it goes back behind those, or has the rows sent if that history is gone.
 func (in *Import) rewind(safepoint uint64) {

@@ -310,6 +310,9 @@ func (o *Owner) swap(sub *subscription.Subscription, prior record, batch *writeB
 	if next.Terms, _ = subscription.WithTermsOf(sub.Head, prior.GetTerms()); sub.AskedStamp() != next.Stamp {
 		next.AskedStamp = sub.AskedStamp()
 	}
+	if next.WithheldEpoch = sub.Head.WithheldEpoch; prior.GetSubscriptionId() == sub.ID {
+		next.WithheldEpoch = max(next.WithheldEpoch, prior.WithheldEpoch)
+	}
 	rulesTook, rulesBrought := sub.RulesSince(prior.GetStamp())
 	if sub.WantsRows() || rulesBrought {
 		next.RowsStamp = next.Stamp
