@@ -658,7 +658,7 @@ This covers `git diff 23da641b 6881ad0a`, by reading. Tests that only gained cas
 | The script `upkeep/old-puller-ignores-rename-stop` | | As strict: it checks the refusal, and its author saw it fail on 5f0f7990 |
 | The script `limits/where-list-is-copied-for-each-table` | 78fb742f | **A little KINDER.** Its tables now exist first, so none comes by a DDL. On 1d1cce83, which has the bug, it does not hold, but only because `create` times out: it ends as "could not run", and never reaches the bound on memory |
 
-`TestASpecIsReadBackAsItWasPrinted` is back (`3ad7aaef`). The other two stay kinder, and are among the [leads](leads.md#withholding).
+`TestASpecIsReadBackAsItWasPrinted` is back (`3ad7aaef`). The 32 histories are [played again](rules-apply-forwards.md#no-name-is-excused). The script stays kinder.
 
 A second reader took `6881ad0a..51533e5f`.
 
@@ -686,7 +686,7 @@ An independent model read every change to an existing test, scenario or check. N
 | `retry_rate` counts reads on a stream that is kept | d49a9210 | Stricter for repeats on one stream. It was **kinder** to a loop of streams that register nothing, until f0488f36 |
 | The refill tests' `check` | 081273b5 | It was **kinder**, since it asked the refill which keys it owed. f0488f36 restored it |
 | `TestNothingStartsBeforeALossThatTheLastRelease...` | 0915b301 | It was **kinder**: easier inputs replaced the expected failure. Since da7946cc the open cases are expected failures again |
-| The model of withholding | 1232f9d9 to 26bbec73 | Stricter in its stops, scans and printed lines. **Kinder** for a new rule: `mayTake` excuses a copy into an admitted table's leftover. Restoring that means undoing [the fix](bugs/tools-names-stop-ordinary-ddl.md). `checkStop` takes any stop at a swap for right if the rules withhold |
+| The model of withholding | 1232f9d9 to 26bbec73 | Stricter in its stops, scans and printed lines. **Kinder** for a new rule: `mayTake` excuses a copy into an admitted table's leftover. [That excuse has since gone](bugs/created-leftover-passes-the-list.md). `checkStop` takes any stop at a swap for right if the rules withhold |
 | The conformance suite creates four subscriptions at once, and the readers of DDL messages one; those get 8 GiB | fc9e3fa5, e0ebb547, 5dc76e93 | **Kinder** in set-up only: many checks no longer meet a cold server at once. Removing `creating` and `creatingReader` would restore it |
 | `TestTheReadsOfARunShareAStream...` | 64d7cdfa | A little **kinder**: a run may close its stream, and not keep it. A stall of 2 s would otherwise fail it |
 | Tests of waiting for late legs and of reading at a former owner; `TestHistoryBehindAHugeTransactionIsReadOnce` | a4f62a66, d49a9210 | Gone with their rules, and replaced. No test has a reader leave a lender that is slow but alive |

@@ -5,7 +5,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Seen in the last runs
 
 - History seed 94064 broke `fenced` twice on starved cores, and passed with room. [Its record was lost unread](last-check.md).
-- The model of withholding takes a copy into a name that is admitted later for public, so it could not see [one leak](bugs/replay-sends-a-table-that-waited.md). Others of that kind may remain.
 - An OpenSearch sink once gave its reader nothing for 100 s.
 - In one of three runs of `pullers-fail.yaml`, a Go consumer of scattered keys [lagged 5.1 s](final-runs.md).
 
@@ -106,7 +105,6 @@ These come from the fixes' authors and from independent model-run tests. Each is
 
 Restores, imports and holds:
 
-- A seek to before the rules that is refused late has already taught the lineage, so it may [narrow a whole table](bugs/seek-before-rules-narrows-whole-table.md) with no scan.
 - Seen: with 200 streams of tables on overloaded pullers of 128 MiB, many stalled and one puller reached 161 MiB. Once, streams waited 25 s on `not_leader` with no fault.
 - Seen once: a puller was gone during an online schema change, and its log was lost. A replay, reruns and the race detector showed nothing.
 - `tables.TestNarrowedCopiesAreRightAtEveryWatermarkThroughRandomDDL` fails with `-seed 5`, since its model does not know the stop at a staging table.
@@ -158,6 +156,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 ## Ruled out
 
+- A seek to before the rules that is refused late was thought to [narrow a whole table](bugs/seek-before-rules-narrows-whole-table.md), since it had taught the lineage. By reading, a seek now stores its list only with itself, and a replay changes nothing that the list already answers for.
 - An old puller in mid-upgrade was thought to ignore how a new Debezium sink's topic has its keys, or to write deletes with no epoch. Release `5f0f7990` does neither, and no earlier one can run beside this one.
 - Plain streams across two pullers were seen to flow on after the peer token had lost its grant. That shows again, and is no leak. Each of two pullers was given a peer token that the other lacked. The far one's `delivered_bytes_total` then stood at 480,280 through ten more rows of 60 KB, and the near one's rose by all ten. So the legs had ended, and the consumer's own puller had taken their keys over, as from any puller that is away.
   The consumer's token was still good. `TestNoRowOutlivesARevokedToken` revokes that one, under a peek, a Go consumer, plain gRPC, HTTP and a gateway.
@@ -182,22 +181,10 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 - The history check lets a peek open in any later import's edition, without asking that the import was outdated or had begun.
 - In the history check, a former owner of a sink that wakes after its destination was restored.
 
-## Withholding
-
-- By reading: a list so large that it sheds entries may fail `CheckRecord` during a restore.
-None of these has a reproduction here. [The rules](rules-apply-forwards.md#a-stricter-model) has the model's results.
-
-- Each time that the model's oracle got stricter, about one new history in 5,000 failed. The last one has played only a few thousand.
-- Its former seeds now play other histories, so 32 that once failed are no longer played. They are at `23da641b`, and could be kept as logs of steps.
-
 ## From the tests of the first fixes after `5f0f7990`
 
-- Seen: this build's `describe` and `shards` fail against a puller of `5f0f7990`, which does not know `with_tables`. The changelog replaces the command last, so only another order meets it.
-- Seen once: `apply` accepted two subscriptions for one Redis place, and the second then stopped.
 - Seen once: creating a table's topic again restarted a Kafka sink with `UNKNOWN_TOPIC_OR_PARTITION`.
-- Seen: after a flashback, the remedy in `describe` can be refused, and the refusal asks for more flags.
 - Seen: pullers of 128 MiB peaked at 172 with rows of up to 1 MiB.
-- By reading: a dry run judges no loss of a shard, so `apply` may still apply half a folder.
 - By reading: once its disk is full, the sorter sorts 48 MiB again for each message. And `memory.Reset` ends the other streams of its connection.
 - Not tried: Kafka's ends across an export and an import, Iceberg's faults at a REST catalog since its fixes, OpenSearch of several nodes, and unclean elections.
 

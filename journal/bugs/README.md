@@ -47,7 +47,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
-- [A subscription can start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md) (partly fixed)
 - [The loss or restore of etcd goes unnoticed if every witness goes with it](etcd-lost-with-every-witness.md)
 
 ### Consumers, takeovers and gateways
@@ -261,6 +260,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [A table that had left the rules and come back was admitted with no rows](strayed-table-is-admitted-empty.md)
 - [A list of columns was accepted, and then stopped a stream at an earlier primary key](list-of-columns-stops-at-earlier-key.md)
 - [Ordinary DDL of a table with a tool's name stopped a subscription that withholds](tools-names-stop-ordinary-ddl.md)
 - [A rename in a database that is not followed stops a stream](unfollowed-rename-stops-stream.md)
@@ -326,6 +326,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [A subscription could start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md)
+- [A dry run passed a start before a loss that nobody had judged](dry-run-judges-no-loss.md)
 - [A URI that an old puller set in an upgrade went back with an import](old-pullers-update-goes-back.md)
 - [A fix for topics kept an import from refilling a consumer](import-skips-a-consumers-refill.md)
 - [Full file systems hid a restore of PD](full-disk-hides-pd-restore.md)
@@ -850,6 +852,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The command line and HTTP
 
+- [`apply` accepted two subscriptions for one place in Redis](apply-takes-two-files-for-one-place.md)
+- [`describe` and `shards` failed against a puller of `5f0f7990`](describe-fails-at-a-released-puller.md)
 - [A file in a linked folder read another folder's rules](linked-folder-reads-other-rules.md)
 - [`@FILE` in a YAML file is refused, or read from another folder](rules-file-of-a-yaml-file.md)
 - [A subscription does not say that it leaves out keys among the tables](described-file-lacks-sql-keys-only.md)
@@ -919,6 +923,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Security
 
+- [Any command passed a stop at a swap, and so did the upgrade](any-command-passes-a-swap-stop.md)
+- [An import sent again what a later change had withheld](import-undoes-a-withholding.md)
+- [A flashback brought back the rows that were deleted before a table was admitted](flashback-returns-cleaned-rows.md)
+- [A table that was recovered under another name lost its rules](recovered-table-loses-its-rules.md)
+- [A table that was created under a leftover's name was renamed past the list](created-leftover-passes-the-list.md)
+- [With no excuse for tools' names, the model found leaks and needless stops](stricter-model-finds-tools-names.md)
 - [A leftover table with a timestamp escaped a narrowing, and stopped a stream at its swap](leftover-escapes-narrowing.md)
 - [An answer sent the deleted rows of a table that the same command withheld](answer-sends-table-it-withholds.md)
 - [A narrowing was accepted, and then stopped the stream at a dropped table of the same name](narrowing-stops-at-dropped-namesake.md)
@@ -1183,6 +1193,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### TiDB's imports, restores and flashbacks
 
+- [A list with no room for its tables failed its subscription during a restore](shed-list-fails-in-a-restore.md)
+- [After a flashback, the remedy in `describe` was refused](flashback-remedy-names-one-table.md)
 - [A restart during a restore to a point in time sent a withheld column](restart-in-restore-passes-a-stop.md)
 - [An import into a table that waits took the watermark away](import-of-waiting-table-holds-watermark.md)
 - [A table that a restore brought back was listed beside the dropped one](restored-table-listed-twice.md)

@@ -7,7 +7,7 @@
 **Cause.** The seek teaches the [lineage](../lineage.md) the earlier name. Nothing compares the tables' views before and after that, so no rows are owed.
 
 **Fix.** A seek to before the rules were set owes every table's rows, if there is a condition and some table has rules by another name. The views before and after are not compared, since the lineage is stored first, and a second try of the seek would see no difference.
-A seek that is refused after that has still taught the lineage. That case was not tried, and is among [the leads](../leads.md).
+A seek that is refused after that has still taught the lineage. That [went with the lineage](../leads.md#ruled-out).
 
 **Cost.** Such a seek scans all the tables, and not only the narrowed one. Keys that take only changes are not scanned.
 

@@ -6,9 +6,9 @@
 
 **Cause.** A tool's name was listed only for one id, or for the same columns. And a leftover counted as not sent, although its rows had been.
 
-**Fix.** A listed name is listed, whatever it looks like, unless it is a tool's name for a table of which more is withheld. Where new tables are admitted, a leftover is allowed under its original's rules, as a shadow table is, though neither is sent. So it may take an admitted name, or its own back. One that a command finds, and that was not allowed until then, waits. This [leaked, and has been narrowed](leftover-escapes-narrowing.md).
+**Fix.** A listed name is listed, whatever it looks like, unless it is a tool's name for a table of which more is withheld. Where new tables are admitted, a leftover is allowed under its original's rules, as a shadow table is, though neither is sent. So it may take an admitted name, or its own back. One that a command finds, and that was not allowed until then, waits. This [leaked](leftover-escapes-narrowing.md), and now [goes by its id](created-leftover-passes-the-list.md).
 
-**What still stops, since a stream cannot know.** A listed `_cards_new` gets another id while `cards` is withheld: that may be the tool's copy. Naming it with `--add-table` ends this. And a withheld table that takes a leftover's name now stops the stream then, and not at its next rename.
+**What still stopped,** [at the time](stricter-model-finds-tools-names.md). A listed `_cards_new` gets another id while `cards` is withheld: that may be the tool's copy. Naming it with `--add-table` ends this. And a withheld table that takes a leftover's name now stops the stream then, and not at its next rename.
 
 **Wrong guesses.** Stopping when such a name is created, and not when it is truncated, stopped gh-ost in the model. Allowing every leftover would let `CREATE TABLE _users_old LIKE cards` round the list; where new tables are admitted, any name does that anyway.
 

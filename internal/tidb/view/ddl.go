@@ -16,11 +16,8 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// Two reasons for which a table waits.
-const (
-	conditionMoved = "another column now has a name that --where tests"
-	swappedIn      = "another table has been swapped in under its name"
-)
+// conditionMoved is one reason for which a table waits.
+const conditionMoved = "another column now has a name that --where tests"
 
 // move is what a commit does to a table that it leaves in the store.
 type move struct {
@@ -395,7 +392,7 @@ func (v view) namesLeftOut(column string) bool {
 func (r *Rules) checkLoses(m move) error {
 	switch {
 	case r.stopsAtSwap(m):
-		return &question{problem: m.byName.errorf(swappedIn).Error(), tables: []tableName{m.byName.name}}
+		return errSwapped(m.byName.name)
 	case m.holder.sent && !m.byName.sent:
 		return errLeaves(m.byName.name, m.byName.name, "")
 	case r.isMissed(m) && !m.byName.sent && (!r.spec.DropsRenamed || m.before.name == m.byName.name):
@@ -406,6 +403,11 @@ func (r *Rules) checkLoses(m move) error {
 
 func (r *Rules) stopsAtSwap(m move) bool {
 	return m.holder.sent && !m.before.sent && r.spec.StopsAtSwaps
+}
+
+func errSwapped(names ...tableName) error {
+	database, table := splitName(names[0])
+	return &question{problem: fmt.Sprintf("table %q.%q: another table has been swapped in under its name", database, table), tables: names}
 }
 
 // isMissed reports whether a copy would miss the table if that were no longer sent.

@@ -825,6 +825,12 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a table gets a partition outside the rules":         5002363,
 		"a new table has a leftover's name":                  firstRichSeed + 33064,
 		"a table gets a shadow's terms behind a stop":        firstRichSeed + 21595,
+		"a user's swap leaves a leftover's name":             firstToolsSeed + 39790,
+		"an answer excludes another table's shadow":          firstToolsSeed + 17423,
+		"a swap takes a listed tool's name":                  firstToolsSeed + 12805,
+		"a sent shadow table replaces one that waits":        firstToolsSeed + 56391,
+		"a tool's name loses its rule":                       firstToolsSeed + 50424,
+		"a flashback gives an id back under another name":    firstToolsSeed + 42916,
 	} {
 		t.Run(name, func(t *testing.T) { playHistory(t, seed, make(map[string]int)) })
 	}

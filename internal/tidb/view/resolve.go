@@ -94,6 +94,8 @@ type resolver struct {
 	present, dropped, renumbered map[int64]*version
 	// named has the last version that had each name.
 	named map[tableName]*version
+	// swapped has the names under which streams would stop at a swap.
+	swapped []tableName
 	// strayed has the physical ids that have left the rules for tables. A stream forgets there that a change owes their rows.
 	strayed    map[int64]bool
 	start, end uint64
@@ -121,7 +123,7 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 		s.HorizonTS = s.start
 	}
 	s.isBlind = s.HistoryLost && r.Narrows()
-	s.HistoryLost = s.HistoryLost && (r.Narrows() || s.mayHaveLostTable()) || s.HasFailed && slices.ContainsFunc(s.last, (*version).needsAnswer)
+	s.HistoryLost = s.HistoryLost && (r.Narrows() || s.mayHaveLostTable()) || s.HasFailed && (len(s.swapped) > 0 || slices.ContainsFunc(s.last, (*version).needsAnswer))
 	awaited, err := s.checkNames()
 	if err == nil {
 		err = s.admit()
@@ -295,10 +297,6 @@ func (s *resolver) inherit(v *version, m move) {
 			v.entry.Waits = cmp.Or(v.entry.Waits, original.entry.Waits)
 		}
 	}
-	if v.since > s.CheckedTS && former.stopsAtSwap(m) && v.entry.Waits == "" {
-		v.entry = terms(v.entry)
-		v.entry.Waits = swappedIn
-	}
 	v.followed = v.entry
 	is, holder := former.under(v.table, v.entry), s.present[m.holder.table.GetId()]
 	if before := v.previous; before != nil {
@@ -318,7 +316,9 @@ func (s *resolver) inherit(v *version, m move) {
 		v.lost = m.before.name
 	}
 	if v.since > s.CheckedTS {
-		s.noteStop(v, m, holder)
+		if s.noteStop(v, m, holder); former.stopsAtSwap(m) {
+			s.swapped = union(s.swapped, []tableName{is.name})
+		}
 		s.Differs = s.Differs || cmp.Or(reveals, former.checkLoses(m), m.checkHides()) != nil
 	}
 }
@@ -396,7 +396,7 @@ func (s *resolver) admit() error {
 		s.copies.add(s.rules, was, is, s.Former.bars(is.name), true)
 	}
 	const mostAsked = 10 // One command must answer them all.
-	return cmp.Or(errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check(s.rules, s.Former))
+	return cmp.Or(s.checkSwaps(), errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check(s.rules, s.Former))
 }
 
 // print notes what the command does to a present table.
@@ -446,9 +446,7 @@ func (s *resolver) givesByName(name tableName) bool {
 
 // names reports whether the command answers for a table: it has its name, replaces the condition that has moved, or ends all withholding.
 func (s *resolver) names(was view) bool {
-	if was.entry.GetWaits() == swappedIn { // After lost history, only the confirmed tables can answer where there is no list.
-		return !s.isSeek && s.givesByName(was.name) || !s.rules.spec.StopsAtSwaps || s.HistoryLost && !s.rules.withholds
-	} else if s.isSeek {
+	if s.isSeek {
 		return false
 	}
 	isRetested := was.table != nil && was.entry.Waits == conditionMoved && !within(was.conditions(), s.rules.under(was.table, was.entry).conditions())

@@ -170,6 +170,15 @@ func (s *resolver) unanswered(v *version, is view) (stops []error) {
 	return stops
 }
 
+// checkSwaps refuses to pass a stop at a swap, unless the command has that name, no longer follows it, or allows swaps.
+func (s *resolver) checkSwaps() error {
+	open := slices.DeleteFunc(s.swapped, func(name tableName) bool { return s.givesByName(name) || !s.rules.tables().Matches(splitName(name)) })
+	if len(open) == 0 || s.HistoryLost || !s.rules.spec.StopsAtSwaps {
+		return nil
+	}
+	return errSwapped(open...)
+}
+
 // checkRenamed refuses a new rule that withholds a table or a column by a name that it had on the trail, if its present name would send it.
 func (s *resolver) checkRenamed() error {
 	if s.isSeek || !s.narrows() {

@@ -1,0 +1,9 @@
+# After a flashback, the remedy in `describe` was refused
+
+**Found by** an independent model-run test of the first fixes after `5f0f7990`.
+
+**Cause.** A stop named the first table of its DDL, and a command must answer for all.
+
+**Fix.** It has the flags for all of that DDL's tables. A refusal may still ask about later DDLs, which the stream has not reached, or about a column.
+
+**Test.** `view.TestTheRemedyForAFlashbackAnswersForAllOfItsTables`.
