@@ -13,7 +13,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
-// testdata/histories.txt has histories that failed under earlier generators, a step to a line. A time counts the log's commits.
+// testdata/histories.txt has histories that failed under earlier generators or that random ones seldom reach, a step to a line. A time counts the log's commits.
 //
 //	KIND BEFORE > AFTER; ...                A DDL. A table is NAME#ID/PARTITION/... COLUMN=ID ...
 //	write NAME PARTITION [from NAME]        SQL writes rows. With copy for write, a tool does.
@@ -117,7 +117,7 @@ func (m *model) playCommand(rules string, from uint64) {
 			m.playCommand(rules, from)
 		}
 	default:
-		if err := m.command(given, m.position); err != nil && (advisedTable.MatchString(err.Error()) || advisedColumn.MatchString(err.Error())) {
+		if err := m.command(given, m.position); err != nil && hasAdvice(err) {
 			m.mend(given, err)
 		}
 	}
@@ -144,9 +144,10 @@ func (m *model) playDDL(kind, changes string) {
 		}
 		t := m.sketched(was, after)
 		for _, id := range schema.PhysicalIDs(t.Table) {
-			if kind == "exchange" {
+			switch kind {
+			case "exchange":
 				t.rows[id] = rows[id]
-			} else if kind == "repartition" {
+			case "repartition":
 				for _, former := range schema.PhysicalIDs(was.Table) {
 					t.rows[id] = slices.Concat(t.rows[id], rows[former])
 				}

@@ -280,7 +280,12 @@ func (m *model) markPast(former modelRules) {
 				if !isSecret && now != nil && !m.movesTenant && (!m.isLeftover[now.life] || !isModelTools(now.fullName())) {
 					same := t.column(column).Comment
 					last := cmp.Or(lastNames[columnKey{now.life, same}], lastNames[columnKey{t.life, same}])
-					isSecret = len(newly(place{table: now.fullName(), column: last, tenant: tenant})) > 0
+					later := place{table: now.fullName(), column: last, tenant: tenant}
+					isSecret = len(newly(later)) > 0
+					if own := m.findLife(m.now(), t.life); isSecret && own != nil && own != now && own.has(value) && !m.rules.Sends(own.Table) { // It is a leftover.
+						later.rule, later.since = newly(later)[0], m.now()
+						m.values[value].places = append(m.values[value].places, later)
+					}
 				}
 				// The first rule that withholds also does so for a copy that has gone before any command could list it.
 				if original := m.values[value].original; !isSecret && isFirst && original != nil {

@@ -99,6 +99,11 @@ func (t *modelTable) cells(use func(column string, tenant, value int64)) {
 	}
 }
 
+func (t *modelTable) has(value int64) (has bool) {
+	t.cells(func(_ string, _, other int64) { has = has || other == value })
+	return has
+}
+
 // rewrite gives each row's values other column ids. Those that ids lacks go.
 func (t *modelTable) rewrite(ids map[int64]int64) {
 	for id, rows := range t.rows {

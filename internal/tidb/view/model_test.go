@@ -35,7 +35,8 @@ const (
 	firstRichSeed = 200_000_000
 	// From firstToolsSeed on, tools use all their names for a leftover, gh-ost keeps columns' ids, and an answer may withhold a table too.
 	firstToolsSeed = 300_000_000
-	// From firstCloseSeed on, most DDLs and rules concern a table that the last few DDLs have.
+	// From firstCloseSeed on, most DDLs and rules concern a table that the last few DDLs have, more tables
+	// are admitted and more leftovers kept, and a change that is refused follows its remedy.
 	firstCloseSeed = 400_000_000
 )
 
@@ -204,7 +205,7 @@ func (m *model) onlineAlter() {
 	old.Name, shadow.Name = oldName, t.Name
 	m.commit("swap", nil, old, shadow)
 	m.heirs[old.life] = shadow.life
-	if m.mark(); m.IntN(3) > 0 {
+	if m.mark(); (m.IntN(3) > 0) != m.staysClose {
 		m.commit("drop", m.find(old.fullName()))
 	}
 	if mustPass {
@@ -630,10 +631,11 @@ var (
 
 const noColumns = "--columns leaves it none"
 
-// mend does as an error says, and as those of the commands do, until one succeeds.
+// mend does as an error says, and as those of the commands do, until one succeeds. It gives up if that contradicts the given rules.
 func (m *model) mend(given Spec, problem error) {
+	mayContradict := len(given.Tables)+len(given.Columns)+len(given.Where)+len(given.NewTables) > 0
 	var answers []string // Each such error must name all the tables that have left.
-	if m.seed >= firstToolsSeed && m.IntN(2) == 0 {
+	if m.seed >= firstToolsSeed && len(given.Tables) == 0 && m.IntN(2) == 0 {
 		given.Tables = []string{"!" + pick(&m.modelStore, m.tables()).fullName()}
 	}
 	for range 12 {
@@ -660,6 +662,8 @@ func (m *model) mend(given Spec, problem error) {
 				}
 				given.Columns = append(slices.Clip(given.Columns), answer)
 			}
+		} else if mayContradict {
+			return
 		} else {
 			m.failf("it names no remedy: %v", problem)
 		}
@@ -674,6 +678,18 @@ func (m *model) mend(given Spec, problem error) {
 		}
 	}
 	m.failf("no remedy works")
+}
+
+// change may be refused.
+func (m *model) change() {
+	given := m.drawRules()
+	if err := m.command(given, m.position); err != nil && m.staysClose && hasAdvice(err) {
+		m.mend(given, err)
+	}
+}
+
+func hasAdvice(err error) bool {
+	return advisedTable.MatchString(err.Error()) || advisedColumn.MatchString(err.Error())
 }
 
 // subscribe is a create that does as its refusals say.
@@ -709,6 +725,9 @@ func (m *model) run() {
 		}
 		given.Where = Merge(nil, append(given.Where, more.Where...))
 	}
+	if m.staysClose && m.IntN(2) == 0 {
+		given.NewTables = append(given.NewTables, "*.*")
+	}
 	m.spec.Spec = Spec{StopsAtSwaps: m.IntN(4) == 0, DropsRenamed: m.IntN(6) == 0}
 	m.subscribe(given, m.now()-m.Uint64N(3))
 	for range stepsPerHistory {
@@ -719,7 +738,7 @@ func (m *model) run() {
 		switch kind := m.IntN(40); {
 		case kind >= 30 && kind < 30+m.lag && !isLost:
 			if kind%2 == 0 {
-				_ = m.command(m.drawRules(), m.position)
+				m.change()
 			}
 		case kind < 22:
 			m.play()
@@ -731,7 +750,7 @@ func (m *model) run() {
 				m.counts["seeks after lost history"]++
 			}
 		case kind < 29:
-			_ = m.command(m.drawRules(), m.position) // It may be refused.
+			m.change()
 		case kind == 29: // The consumer is restored from a backup.
 			m.position = m.horizon + m.Uint64N(m.position-m.horizon+1)
 			m.log = append(m.log, fmt.Sprint("   back to ", m.position))
@@ -831,6 +850,7 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":        firstToolsSeed + 56391,
 		"a tool's name loses its rule":                       firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":    firstToolsSeed + 42916,
+		"a column that has gone behind a stop is left out":   firstCloseSeed + 2192,
 	} {
 		t.Run(name, func(t *testing.T) { playHistory(t, seed, make(map[string]int)) })
 	}
@@ -841,6 +861,7 @@ func TestRichHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 	for seed := range uint64(1000) {
 		playHistory(t, firstRichSeed+seed, make(map[string]int))
 		playHistory(t, firstToolsSeed+seed, make(map[string]int))
+		playHistory(t, firstCloseSeed+seed, make(map[string]int))
 	}
 }
 
