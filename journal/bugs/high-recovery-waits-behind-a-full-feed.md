@@ -8,6 +8,7 @@
 
 **Fix.** While any subscription is `high`, an ordinary stream with over 2 MiB queued at its node has one catch-up at a time.
 The test is of bytes and not of delay: a puller that is late for want of CPU often has no queue at the node, and may have thousands of shards to register.
+A first fix went by the present queue alone. The same test then broke the streams with a larger burst, and the new ones, which had no queue yet, took every slot with long catch-ups. So the limit lasts for a minute, or until a catch-up has been quick.
 
 **Cost.** Such a stream's own shards recover more slowly until its queue has gone. As many late pullers as a node has slots can still take them all.
 

@@ -43,16 +43,16 @@ func (d *drain) underWay(now uint64) bool { return now < d.untilTS }
 
 // putOffLocked gives back the slot of s, which asks for another later, if its catch-up would only keep others from the node.
 //
-// Beside high subscriptions, a stream with a queue has one catch-up at a time, since it may stay behind for as long as a burst lasts.
+// Beside high subscriptions, a stream that is jammed has one catch-up at a time, since each may last as long as a burst.
 func (n *node) putOffLocked(s *shard) bool {
-	draining, queues := n.drain.underWay(n.feed.estimatedNow()), !s.high && n.catchUps > 0 && n.queued[0].Load() > longCatchUpBytes
-	if !draining && !queues {
+	draining, jammed := n.drain.underWay(n.feed.estimatedNow()), !s.high && n.catchUps > 0 && time.Since(n.jammedAt) < quietCatchUp
+	if !draining && !jammed {
 		return false
 	}
 	n.lockFeed()
 	defer n.feed.mu.Unlock()
 	pause := tickInterval
-	if queues && len(n.feed.placement.high) > 0 {
+	if jammed && len(n.feed.placement.high) > 0 {
 		pause = retryBackoff.Max
 	} else if !draining || n.feed.watchedLocked(s) {
 		return false

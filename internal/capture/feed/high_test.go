@@ -3,9 +3,12 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/fairfeed/fairfeed/internal/model/keys"
+	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
 
@@ -70,24 +73,45 @@ func TestAHighStreamTakesItsTurnBeforeOneThatIsLater(t *testing.T) {
 }
 
 func TestAStreamWithAQueueLeavesItsNodesSlotsToHighShards(t *testing.T) {
+	t.Run("its shards fail", func(t *testing.T) { playJam(t, false) })
+	t.Run("it breaks", func(t *testing.T) { playJam(t, true) })
+}
+
+func playJam(t *testing.T, breaks bool) {
 	withRig(t, plentyOfMemory, func(r *rig) {
-		busy, quiet := []tikv.Route{route(1, 1, 1, "a", "b"), route(2, 1, 1, "b", "c"), route(3, 1, 1, "c", "m")}, route(4, 1, 1, "m", "q")
+		busy, quiet := []tikv.Route{}, route(100, 1, 1, "m", "q")
+		for i := range byte(6) {
+			busy = append(busy, route(1+uint64(i), 1, 1, string('a'+i), string('b'+i)))
+		}
 		r.SetHigh(keys.Set{quiet.Range})
 		r.startLive(append(busy, quiet)...)
-		ordinary := r.nodes[1]
-		ordinary.queued[0].Store(100 << 20)
-		for _, shard := range busy {
-			r.reject(shard, tikv.ShardError{Reason: tikv.NotLeader})
+		ordinary, ts := r.nodes[1], r.Now()
+		for range 40 { // It reads a quarter of 4 MB a second.
+			r.pass(400 * time.Millisecond)
+			ts = tso.Add(ts, 100*time.Millisecond)
+			r.send(busy[0], committed("a", strings.Repeat("x", 400_000), ts))
+			r.resolve(ts, busy...)
+		}
+		if breaks {
+			r.crash(1)
+			ordinary.markUp(idleStream{}, func(error) {})
+		} else {
+			for _, shard := range busy {
+				r.reject(shard, tikv.ShardError{Reason: tikv.NotLeader})
+			}
 		}
 		for range 3 {
 			r.reroute()
 		}
 		if ordinary.catchUps != 1 {
-			t.Errorf("%d catch-ups wait behind the queue", ordinary.catchUps)
+			t.Fatalf("%d catch-ups are under way", ordinary.catchUps)
 		}
-		ordinary.queued[0].Store(0)
-		if r.reroute(); ordinary.catchUps != len(busy) {
-			t.Errorf("once the queue has gone, %d shards are registered", ordinary.catchUps)
+		for range 3 {
+			r.initializeAll()
+			r.passRouting(retryBackoff.Max + tickInterval)
+		}
+		if ordinary.shards.count() < len(busy) {
+			t.Errorf("after a quick catch-up, %d shards are registered", ordinary.shards.count())
 		}
 	})
 }
