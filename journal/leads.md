@@ -10,7 +10,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Sinks
 
-- An archive knows of no rotation in history that it has lost, or that ran while the table was left out. The next table of that name then replaces its rows of the same keys, as after a `TRUNCATE`. A webhook's receiver is told of none that a seek skips.
+- A replica or a topic that is an archive knows of no rotation that ran while its table was left out, or between two subscriptions. Files know of none in lost history either. The next table of that name then replaces its rows of the same keys, as after a `TRUNCATE`. A webhook's receiver is told of none that a seek skips.
 - An archive in files, in Kafka or behind a webhook [knows of no swap](archive-notes.md) in history that it has lost, or from before the upgrade. A later `DROP` of the former table counts, if it is not skipped.
 - The readers of an archive in files give each key's last row. So once a column is withheld, the values that live rows had in it are only in the earlier files.
 
@@ -77,10 +77,10 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Kafka and webhooks
 
+- A seek with a snapshot after a loss of records does not repeat the DDL messages that were lost.
 - Seen: of 16 simultaneous deletes or moves of sinks with the same keys at one receiver, some are refused and must be repeated. No copy was wrong.
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - Seen once, on starved cores: history seed 96136 broke `genuine` for a Kafka clear's delete. A restore of etcd had cut that clear short, and the run ended before the rescan that follows a restore, with no watermark since. So the delete was probably sound, but its key was not seen to come again.
-- A loss that takes only the marker of a Kafka sink's last transaction leaves its batch in place, and so passes. The next abort, as of a probe, could then take that batch with it.
 - Repeating the `create` of a pair that already overlaps looks as if it would be refused.
 - Debezium's records, like Parquet's, have no mark for a previous value that was omitted.
 - Seen: a webhook with `batch-bytes=64KiB` fell behind at less than its receiver could take.
@@ -114,7 +114,6 @@ Restores, imports and holds:
 
 Sinks:
 
-- If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. Readers then still need the older files, as `first_needed` shows.
 - Seen once: a file sink's late uploads stay unlisted.
 - Seen: 150 `CREATE TABLE`s took a replica 7.7 s, against 2.1 s on `f4bab5e9`. That was one run each, on busy cores, and with the [trace views](bugs/restore-and-seek-leave-dropped-table.md) that have since been undone.
 - The name of a partial index's condition was not checked against TiDB.
@@ -157,6 +156,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 ## Ruled out
 
 - A seek to before the rules that is refused late was thought to [narrow a whole table](bugs/seek-before-rules-narrows-whole-table.md), since it had taught the lineage. By reading, a seek now stores its list only with itself, and a replay changes nothing that the list already answers for.
+- If a change comes when only some parts of a file sink have begun a sought snapshot, no epoch has every part's `clears_all`. The readers then give the right rows from the older files too, and say so in `first_needed`, as a case in `files/coverage_test.go` shows. Deleting those anyway makes them fail, and a further seek mends that. The manual said to delete all from before the seek, and now says to go by `first_needed`.
 - An old puller in mid-upgrade was thought to ignore how a new Debezium sink's topic has its keys, or to write deletes with no epoch. Release `5f0f7990` does neither, and no earlier one can run beside this one.
 - Plain streams across two pullers were seen to flow on after the peer token had lost its grant. That shows again, and is no leak. Each of two pullers was given a peer token that the other lacked. The far one's `delivered_bytes_total` then stood at 480,280 through ten more rows of 60 KB, and the near one's rose by all ten. So the legs had ended, and the consumer's own puller had taken their keys over, as from any puller that is away.
   The consumer's token was still good. `TestNoRowOutlivesARevokedToken` revokes that one, under a peek, a Go consumer, plain gRPC, HTTP and a gateway.
@@ -188,14 +188,8 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 - By reading: once its disk is full, the sorter sorts 48 MiB again for each message. And `memory.Reset` ends the other streams of its connection.
 - Not tried: Kafka's ends across an export and an import, Iceberg's faults at a REST catalog since its fixes, OpenSearch of several nodes, and unclean elections.
 
-## A destination that needs over 8 s
-
-A sink's check has 8 s, whatever `--timeout` says, so such a destination cannot be given to a subscription. Tests met this on cold servers and starved cores, and now create a few sinks at a time.
-Following the caller's deadline was not built: the check waits for every runner, so one that is frozen would then hold a command for the whole timeout.
-
 ## From the tests of logs that follow slices, and of archives' moves
 
 - Seen once, under heavy load: a join with 300,000 ranges read a slice from the store.
 - Not tried: an ingest, a range delete or an unsafe recovery while a log is borrowed. No test has a reader leave a lender that is slow but alive.
-- Seen: after an upgrade, a topic with `partition=columns` stops at a rename or a run of gh-ost, since the table then counts as new. `readers=partitions` mended the rename.
 - Seen: an archive's moves leave empty `_archived_` indexes in OpenSearch.

@@ -73,6 +73,8 @@ func (a *archivist) followed(database, table string, ts uint64) bool {
 	return i < 0 || a.rules[i].Matches(database, table)
 }
 
+func (a *archivist) hasMissed(ts uint64) bool { return a != nil && ts <= a.notes.UnseenTs }
+
 func (a *archivist) departed() map[int64]bool {
 	if a == nil {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,14 +16,17 @@ import (
 
 	peerv1 "github.com/fairfeed/fairfeed/api/fairfeed/peer/v1"
 	"github.com/fairfeed/fairfeed/internal/base/contain"
+	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/sink/roster"
 )
 
-// A runner has checkTimeout for the destination, and a little more to answer. Both end before the command line gives up.
+// A runner has checkTimeout for the destination, and answerSlack more to answer. A caller whose
+// deadline is further off gives it all the time but callerSlack, which is for the rest of the command.
 const (
-	checkTimeout  = 8 * time.Second
-	answerTimeout = checkTimeout + time.Second
+	checkTimeout = 8 * time.Second
+	answerSlack  = time.Second
+	callerSlack  = 6 * time.Second
 )
 
 // Validate is Parse with a gRPC status.
@@ -49,15 +53,34 @@ func (h *Host) Check(ctx context.Context, sink Sink, dry bool) (*peerv1.CheckSin
 	if err := h.checkRoom(sink, runners); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	patience := checkTimeout + answerSlack
+	if deadline, limited := ctx.Deadline(); limited {
+		patience = max(patience, time.Until(deadline)-callerSlack)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	var answered atomic.Bool
 	replies, failures := make([]*peerv1.CheckSinkResponse, len(runners)), make([]error, len(runners))
 	var asking sync.WaitGroup
 	for i, runner := range runners {
+		ctx, end := context.WithCancel(ctx)
 		asking.Go(func() {
+			defer end()
 			request := checkRequest(sink, dry)
 			request.Dry = dry
-			replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), request)
+			if replies[i], failures[i] = ask(ctx, peerv1.NewSinksClient(h.Peer(runner.Address)), request); failures[i] == nil {
+				answered.Store(true)
+			}
+		})
+		asking.Go(func() { // A slow destination may take all the time, but a frozen runner must not.
+			defer end()
+			for pause := checkTimeout; wait.Sleep(ctx, pause); pause = answerSlack {
+				probe, cancel := context.WithTimeout(ctx, answerSlack)
+				silent := answered.Load() && !h.Answers(probe, runner.Address)
+				if cancel(); silent {
+					return
+				}
+			}
 		})
 	}
 	asking.Wait()
@@ -79,6 +102,8 @@ func checkRequest(sink Sink, passive bool) *peerv1.CheckSinkRequest {
 
 // checkHere says what would keep this process from running a sink.
 func (h *Host) checkHere(ctx context.Context, sink Sink) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout+answerSlack)
+	defer cancel()
 	reply, err := checker{env: h.Environment, host: h}.CheckSink(ctx, checkRequest(sink, true))
 	if reply.GetProblem() != "" {
 		return errors.New(reply.Problem)
@@ -134,7 +159,11 @@ type checker struct {
 }
 
 func (c checker) CheckSink(ctx context.Context, request *peerv1.CheckSinkRequest) (*peerv1.CheckSinkResponse, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, checkTimeout, fmt.Errorf("no answer within %s", checkTimeout))
+	timeout := checkTimeout
+	if deadline, limited := ctx.Deadline(); limited {
+		timeout = max(timeout, time.Until(deadline)-answerSlack)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %s", timeout.Round(time.Second)))
 	defer cancel()
 	var found destination.Finding
 	c.env.Dry, c.env.Passive = request.GetPassive(), request.GetPassive() && !request.GetDry()

@@ -8,7 +8,7 @@ import (
 // A call to a file system may never return, whatever its context says. These are how long work is awaited once it should have ended.
 const (
 	exitPatience  = 4 * time.Second
-	checkPatience = (answerTimeout - checkTimeout) / 2
+	checkPatience = answerSlack / 2
 )
 
 // finishes runs work, and reports whether it has returned within patience of ctx's end. If not, it is left running.

@@ -189,7 +189,9 @@ func (p *pump) preface(batch *client.Batch) error {
 		err = p.flush()
 	}
 	if err == nil && batch.Tables != nil {
-		err = p.tables.list(p.epoch.Load(), p.from, destination.Schema{TS: batch.TablesTS, Listed: slices.Clone(batch.Tables), Departed: p.archivist.departed()})
+		err = p.tables.list(p.epoch.Load(), p.from, destination.Schema{
+			TS: batch.TablesTS, Listed: slices.Clone(batch.Tables), Departed: p.archivist.departed(), Unseen: p.archivist.hasMissed(batch.TablesTS),
+		})
 	}
 	for _, cleared := range batch.Clear {
 		if err == nil {

@@ -533,6 +533,12 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A replay from before wider rules replaced values that only a Kafka archive had](replay-erases-widened-records.md)
+- [A Kafka archive's DDL messages failed on the rows that it had kept](archive-messages-fail-at-kept-rows.md)
+- [A sink's check had 8 s, whatever `--timeout` said](check-ignores-timeout.md)
+- [After an upgrade, a topic with `partition=columns` stopped at a rename or at gh-ost](upgraded-topic-stops-at-rename.md)
+- [Rows whose deletes Kafka had lost outlasted the seek that was to mend it](lost-deletes-outlive-the-refill.md)
+- [A lost marker let a later abort take a Kafka sink's confirmed rows](lost-marker-lets-an-abort-take-rows.md)
 - [A `TRUNCATE` after a swap deleted the other table's kept row at readers of DDL messages](truncate-deletes-anothers-kept-row.md)
 - [After a seek forward, readers of DDL messages lacked tables and partitions](seek-leaves-readers-without-a-table.md)
 - [A seek back over `ADD COLUMN` dropped that column at a Kafka archive's readers](seek-back-drops-archived-column.md)

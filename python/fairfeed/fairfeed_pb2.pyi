@@ -25,7 +25,7 @@ class AckResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class ArchiveNotes(_message.Message):
-    __slots__ = ["forgotten_id", "former_rules", "tables"]
+    __slots__ = ["forgotten_id", "former_rules", "tables", "unseen_ts"]
     class Rules(_message.Message):
         __slots__ = ["tables", "until_ts"]
         TABLES_FIELD_NUMBER: _ClassVar[int]
@@ -51,10 +51,12 @@ class ArchiveNotes(_message.Message):
     FORGOTTEN_ID_FIELD_NUMBER: _ClassVar[int]
     FORMER_RULES_FIELD_NUMBER: _ClassVar[int]
     TABLES_FIELD_NUMBER: _ClassVar[int]
+    UNSEEN_TS_FIELD_NUMBER: _ClassVar[int]
     forgotten_id: int
     former_rules: _containers.RepeatedCompositeFieldContainer[ArchiveNotes.Rules]
     tables: _containers.RepeatedCompositeFieldContainer[ArchiveNotes.Table]
-    def __init__(self, former_rules: _Optional[_Iterable[_Union[ArchiveNotes.Rules, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[ArchiveNotes.Table, _Mapping]]] = ..., forgotten_id: _Optional[int] = ...) -> None: ...
+    unseen_ts: int
+    def __init__(self, former_rules: _Optional[_Iterable[_Union[ArchiveNotes.Rules, _Mapping]]] = ..., tables: _Optional[_Iterable[_Union[ArchiveNotes.Table, _Mapping]]] = ..., forgotten_id: _Optional[int] = ..., unseen_ts: _Optional[int] = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ["commit_ts", "key", "op", "previous_value", "start_ts", "value"]

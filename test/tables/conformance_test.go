@@ -148,20 +148,11 @@ func (r *trial) begin() {
 		CREATE TABLE b LIKE a; INSERT b SELECT id + 10, n + 100, price, note FROM a;
 		CREATE TABLE p (id INT PRIMARY KEY, n INT) PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (10), PARTITION p1 VALUES LESS THAN (999));
 		INSERT p SELECT id, n FROM a`)
-	r.createInTurn(fmt.Sprintf("--table '%s.*' --parts %d --sink '%s' %s", r.database, cmp.Or(r.parts, 1), r.uri, r.archiveFlags()))
+	r.ask("create", fmt.Sprintf("--timeout 2m --table '%s.*' --parts %d --sink '%s' %s", r.database, cmp.Or(r.parts, 1), r.uri, r.archiveFlags()))
 	r.t.Cleanup(func() {
 		_, _ = r.api.DeleteSubscription(context.Background(), &fairfeedv1.DeleteSubscriptionRequest{Name: r.database})
 	})
 	r.judge("the snapshot")
-}
-
-// creating limits how many trials create at once. A sink's check has 8 s, and all of them begin together, on cold servers.
-var creating = make(chan struct{}, 4)
-
-func (r *trial) createInTurn(flags string) {
-	creating <- struct{}{}
-	defer func() { <-creating }()
-	r.ask("create", flags)
 }
 
 // now covers all that the source has committed, and every request so far.

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -23,9 +22,6 @@ import (
 )
 
 var ddls = flag.Int("ddls", 24, "random ones whose messages a MySQL runs")
-
-// creatingReader spares a broker that has just started many checks at once, each of which has only seconds.
-var creatingReader sync.Mutex
 
 // messageReader is a MySQL that runs a topic's DDL messages and applies its rows.
 type messageReader struct {
@@ -43,11 +39,7 @@ func (k topics) newMessageReader(t *testing.T, target *database, name, params st
 	s := k.createDatabase(t, name)
 	r := &messageReader{session: k.newReplica(s, target, name).session, source: s, ran: map[string]bool{}, kinds: map[string]int{}}
 	r.run(fmt.Sprintf("SET sql_mode = '', time_zone = '+00:00'; CREATE DATABASE %s; USE %[1]s", name))
-	func() {
-		creatingReader.Lock()
-		defer creatingReader.Unlock()
-		k.create(s, name, "all?ddl=true&watermarks=true&partition-num=1&write-timeout=20s&"+params, flags...)
-	}()
+	k.create(s, name, "all?ddl=true&watermarks=true&partition-num=1&write-timeout=20s&"+params, append(flags, "--timeout 2m")...)
 	r.client = must(kgo.NewClient(kgo.SeedBrokers(k.addresses), kgo.ConsumeTopics(name+".all"), kgo.FetchIsolationLevel(kgo.ReadCommitted())))
 	t.Cleanup(r.client.Close)
 	s.run("SET sql_mode = '', time_zone = '+00:00'; CREATE TABLE anchor (id INT PRIMARY KEY)")
@@ -244,6 +236,46 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 		r.follow(k)
 		if got := fmt.Sprint(r.query("SELECT * FROM u")); got != "[[2]]" || !slices.Contains(r.allRows(), "1") {
 			t.Errorf("the reader has %s, and in all %s", got, r.allRows())
+		}
+	})
+	for _, readers := range []string{"copies", "events"} {
+		play("strict_archive_"+readers, func(t *testing.T, name string) {
+			r := k.newMessageReader(t, target, name, "readers="+readers, "--skip delete,truncate,drop")
+			r.run("SET sql_mode = 'STRICT_ALL_TABLES'")
+			r.source.run(`CREATE TABLE a (id INT PRIMARY KEY, v VARCHAR(20)); CREATE TABLE b LIKE a; CREATE TABLE c LIKE a; CREATE TABLE d (id INT, v VARCHAR(20)); CREATE TABLE e LIKE a;
+				INSERT a VALUES (1, NULL); INSERT b VALUES (2, 'long'), (3, 'b'); INSERT c VALUES (4, 'text'); INSERT d VALUES (5, 'x'), (5, 'y'); INSERT e VALUES (6, 'long');
+				DELETE FROM a; ALTER TABLE a MODIFY v VARCHAR(20) NOT NULL; ALTER TABLE a MODIFY v VARCHAR(30) NOT NULL;
+				DELETE FROM b WHERE id = 2; ALTER TABLE b MODIFY v VARCHAR(3); DROP TABLE c; CREATE TABLE c (id INT PRIMARY KEY, v INT);
+				DELETE FROM d WHERE v = 'y'; ALTER TABLE d ADD PRIMARY KEY (id) /*T![clustered_index] NONCLUSTERED */; DELETE FROM e`)
+			r.follow(k)
+			k.expect(t, "fairfeed subscription pause "+name)
+			r.source.run("ALTER TABLE e MODIFY v VARCHAR(3)")
+			r.source.landed()
+			k.expect(t, "fairfeed subscription seek "+name+" --force --to now --snapshot")
+			k.expect(t, "fairfeed subscription resume "+name)
+			r.source.run("INSERT e VALUES (7, 'e')")
+			r.follow(k)
+			compareLines(t, "the reader", slices.Compact(r.allRows()), []string{"1:" + null, "2:long", "3:b", "4:text", "5:x", "5:y", "6:long", "7:e"})
+			if got := fmt.Sprint(r.query("SELECT * FROM b UNION ALL SELECT * FROM d")); got != "[[3 b] [5 x]]" {
+				t.Errorf("the present tables have %s", got)
+			}
+		})
+	}
+	play("widened_archive", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete --columns 'widened_archive.t: id'")
+		r.source.run("CREATE TABLE t (id INT PRIMARY KEY, a INT)")
+		before := r.source.landed()
+		r.source.run("INSERT t VALUES (1, 10)")
+		r.follow(k)
+		k.expect(t, "fairfeed subscription change widened_archive --force --columns 'widened_archive.t: id, a'")
+		r.source.run("INSERT anchor VALUES (2)")
+		r.follow(k)
+		r.source.run("DELETE FROM t")
+		r.follow(k)
+		k.expect(t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d", name, before))
+		r.source.run("INSERT anchor VALUES (3)")
+		if r.follow(k); !slices.Contains(r.allRows(), "1:10") {
+			t.Errorf("the reader has %v", r.allRows())
 		}
 	})
 	play("reorganized_archive", func(t *testing.T, name string) {

@@ -4695,7 +4695,9 @@ type ArchiveNotes struct {
 	FormerRules []*ArchiveNotes_Rules `protobuf:"bytes,1,rep,name=former_rules,json=formerRules,proto3" json:"former_rules,omitempty"`
 	Tables      []*ArchiveNotes_Table `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
 	// The note of any table up to this id may have made room for others.
-	ForgottenId   int64 `protobuf:"varint,3,opt,name=forgotten_id,json=forgottenId,proto3" json:"forgotten_id,omitempty"`
+	ForgottenId int64 `protobuf:"varint,3,opt,name=forgotten_id,json=forgottenId,proto3" json:"forgotten_id,omitempty"`
+	// A seek to here has skipped DDLs that could not be read.
+	UnseenTs      uint64 `protobuf:"varint,4,opt,name=unseen_ts,json=unseenTs,proto3" json:"unseen_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4747,6 +4749,13 @@ func (x *ArchiveNotes) GetTables() []*ArchiveNotes_Table {
 func (x *ArchiveNotes) GetForgottenId() int64 {
 	if x != nil {
 		return x.ForgottenId
+	}
+	return 0
+}
+
+func (x *ArchiveNotes) GetUnseenTs() uint64 {
+	if x != nil {
+		return x.UnseenTs
 	}
 	return 0
 }
@@ -9282,11 +9291,12 @@ const file_fairfeed_v1_fairfeed_proto_rawDesc = "" +
 	"unseenRows\x12>\n" +
 	"\rsink_receipts\x182 \x01(\v2\x19.fairfeed.v1.SinkReceiptsR\fsinkReceiptsB\x1f\n" +
 	"\x1d_created_scan_rows_per_secondB\x13\n" +
-	"\x11_created_priority\"\x91\x03\n" +
+	"\x11_created_priority\"\xae\x03\n" +
 	"\fArchiveNotes\x12B\n" +
 	"\fformer_rules\x18\x01 \x03(\v2\x1f.fairfeed.v1.ArchiveNotes.RulesR\vformerRules\x127\n" +
 	"\x06tables\x18\x02 \x03(\v2\x1f.fairfeed.v1.ArchiveNotes.TableR\x06tables\x12!\n" +
-	"\fforgotten_id\x18\x03 \x01(\x03R\vforgottenId\x1a:\n" +
+	"\fforgotten_id\x18\x03 \x01(\x03R\vforgottenId\x12\x1b\n" +
+	"\tunseen_ts\x18\x04 \x01(\x04R\bunseenTs\x1a:\n" +
 	"\x05Rules\x12\x19\n" +
 	"\buntil_ts\x18\x01 \x01(\x04R\auntilTs\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x1a\xa4\x01\n" +

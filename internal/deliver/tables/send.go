@@ -291,7 +291,16 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 func (w *stepWriter) derive(commit schema.Commit, effect *fairfeedv1.TableChange) (hasRows bool) {
 	shown := &fairfeedv1.TableChange{Before: effect.Before, After: effect.After}
 	w.view.At(commit.TS).Amend(shown)
-	return commit.Derive(effect) && !shown.Snapshot
+	// An archive's rows may not fit another type or key, and are then set aside.
+	rekeyed := effect.Before != nil && effect.After != nil && !slices.Equal(keyIDs(effect.Before), keyIDs(effect.After))
+	return commit.Derive(effect) && !shown.Snapshot && (!w.isArchive || !effect.Snapshot || len(effect.Converted) == 0 && !rekeyed)
+}
+
+func keyIDs(table *fairfeedv1.Table) (ids []int64) {
+	for _, place := range schema.KeyColumns(table) {
+		ids = append(ids, table.Columns[place].Id)
+	}
+	return ids
 }
 
 func (w *stepWriter) addPrefixes(commit schema.Commit) error {

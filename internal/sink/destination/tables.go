@@ -39,6 +39,8 @@ type Schema struct {
 	// Departed has, for an archive, the ids of the tables that have left the stream with their rows, up to and with Changes.
 	// No other table may write over those rows.
 	Departed map[int64]bool
+	// Unseen says that a list follows DDLs which nobody could read. Any table that it lacks may have departed.
+	Unseen bool
 	// Decoder reads the changes until the next Schema. Any goroutine may use it.
 	Decoder *row.Tables
 	// Before is the checkpoint just below a schema change, which covers all that has been written. It is zero before the stream's first.

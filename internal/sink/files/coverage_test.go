@@ -104,6 +104,14 @@ func TestDuckDBGivesEveryRowOrAnError(t *testing.T) {
 			l.mark(1, "clear", "watermark")
 			l.lose(0, 1, "*")
 		}},
+		"a change in the midst of a snapshot's clears": {rows: "a d", then: func(l *lake) {
+			l.change(2)
+			l.mark(0, "clear", "d=2")
+			l.change(2)
+			l.mark(0, "watermark")
+			l.mark(1, "clear", "a=2", "watermark")
+			l.expectFromDuckDB("SELECT DISTINCT first_needed FROM markers", "1")
+		}},
 		"deleted before a new snapshot": {rows: "a c", then: func(l *lake) {
 			l.change(1)
 			l.mark(0, "clear", "a=2")

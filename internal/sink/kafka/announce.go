@@ -100,8 +100,9 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange, depar
 		}
 		// Copies have had a delete of each row that comes again.
 		reloaded := !w.eventsOnly && c.Snapshot && !c.Replaced && c.Before.GetId() == c.After.GetId() && c.Emptied
+		comesAgain := c.Snapshot && (c.Emptied || c.Before == nil)
 		// With no key, readers could not tell the rows that come again from those that they keep.
-		comesAgain := c.Snapshot && (c.Emptied || c.Before == nil) && schema.KeyColumns(c.After) == nil
+		doubles := comesAgain && schema.KeyColumns(c.After) == nil
 		c = proto.CloneOf(c)
 		c.OldRows = kept || c.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED && (c.OldRows || reloaded)
 		for to, from := range c.Converted {
@@ -116,8 +117,8 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange, depar
 			if c.Before == nil {
 				break
 			}
-			isAnothers := c.Before.Id != c.After.Id && departed[c.Before.Id]
-			if matchColumns(c.Before, c.After); isAnothers || comesAgain || !hasColumnsOf(c.After, c.Before) {
+			isUnfit := doubles || c.Before.Id != c.After.Id && departed[c.Before.Id] || !takesRowsOf(c.After, c.Before)
+			if matchColumns(c.Before, c.After); isUnfit || !hasColumnsOf(c.After, c.Before) {
 				all, c.Before = append(all, w.setAside(c.Before, w.tables.TS)), nil
 			} else {
 				if t := w.register.spreads[nameOf(c.After)].Told; t.Partitioned { // Its rows need not fit the new partitions.
@@ -126,7 +127,7 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange, depar
 				c.After.Partitioning = nil
 			}
 		case c.After == nil:
-		case kept && (comesAgain || c.Before.GetId() == c.After.Id && len(schema.Undropped(c)) > 0):
+		case kept && (doubles || comesAgain && !takesRowsOf(c.After, c.Before) || c.Before.GetId() == c.After.Id && len(schema.Undropped(c)) > 0):
 			all, c.Before = append(all, w.setAside(c.Before, w.tables.TS)), nil
 		case merged && w.eventsOnly && !c.OldRows && len(c.EmptiedPartitions) > 0:
 			return nil, destination.Permanentf("readers keep the rows of a dropped partition of table %q.%q, so their table has no partitions, and no message "+
@@ -213,7 +214,7 @@ func (w *tableWriter) announceList(s destination.Schema) error {
 			matchColumns(before, table)
 			// An archive gives up values only for a DROP COLUMN of their own table.
 			withheld := w.part.Scope().Changed.Overlaps(row.Range(schema.PhysicalIDs(table)[0]))
-			comesAgain, isAnothers := w.sendsKeylessAgain(t, table), !sameTable && s.Departed[before.Id]
+			comesAgain, isAnothers := w.sendsKeylessAgain(t, table), !sameTable && (s.Departed[before.Id] || s.Unseen)
 			if w.part.Skips.Any() && (comesAgain || isAnothers || (withheld || !sameTable) && !hasColumnsOf(table, before)) {
 				changes = append(changes, w.setAside(before, w.notice.Epoch), &fairfeedv1.TableChange{After: table})
 				continue
@@ -254,7 +255,7 @@ func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, ofList bool) e
 	}
 	changes, local := slices.Clone(changes), make([]*fairfeedv1.TableChange, len(changes))
 	for i, c := range changes {
-		changes[i] = w.keepingLaterColumns(w.keepingWidest(c, ofList), ofList)
+		changes[i] = w.keepingLaterColumns(w.keepingWidest(w.keepingNulls(c), ofList), ofList)
 		local[i] = proto.CloneOf(changes[i])
 		encoding.LocalizeDefaults(w.protocol, local[i].Before)
 		encoding.LocalizeDefaults(w.protocol, local[i].After)

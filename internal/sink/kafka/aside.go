@@ -49,7 +49,7 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		if !removed[id] && !w.tables.IsAhead(entry.Entry) && (t == nil || t.FullName() != entry.Name) {
 			lost[entry.Name] = append(lost[entry.Name], id)
 		}
-		if held.LeftIn == "" && (renamed[held.TableID] || s.Departed[held.TableID]) {
+		if held.LeftIn == "" && (renamed[held.TableID] || s.Departed[held.TableID] || s.Unseen && t == nil) {
 			held.LeftIn = entry.Topic
 			w.putSpread(entry.Name, held)
 		}
@@ -58,7 +58,7 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		t := w.tables.ByID[id]
 		var moving keys.Set
 		switch held := w.register.spreads[t.FullName()]; {
-		case held.TableID != 0 && held.TableID != t.Id && (held.LeftIn != "" || renamed[t.Id]):
+		case held.TableID != 0 && held.TableID != t.Id && (held.LeftIn != "" || renamed[t.Id]), s.Listed != nil && w.replaysNarrower(t.Table.Table):
 			moving = keys.Set{keys.Everything}
 		case t.KeyColumns == nil: // Rows that get other ids come again under other keys.
 			moving = row.Ranges(lost[t.FullName()])
@@ -82,8 +82,8 @@ func (w *tableWriter) moveAside(t *table, moving keys.Set) error {
 	if err != nil {
 		return err
 	}
-	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: moving}, BeforeTS: w.tables.TS + 1, Aside: a.to.Database + "." + a.to.Name})
-	if err := w.purgeTopic(from[0], nil, true, &purge{bookmark: b, aside: a}); err != nil {
+	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: moving}, BeforeTS: w.tables.TS + 1, Purpose: a.to.Database + "." + a.to.Name})
+	if err := w.purgeTopic(from[0], nil, true, &purge{bookmark: b, only: a.takes, aside: a}); err != nil {
 		return err
 	}
 	w.register.vacated[a.topic.name] = w.tables.TS
@@ -122,9 +122,9 @@ func (w *tableWriter) provideAside(t *table, id int64) (_ *aside, err error) {
 	return a, err
 }
 
-// takes is true of every record if a is nil. Those of Avro name no table, and their topic has only one.
+// takes is true of every record in Avro. Those name no table, and their topic has only one.
 func (a *aside) takes(record *kgo.Record) bool {
-	if a == nil || a.schemas != nil {
+	if a.schemas != nil {
 		return true
 	}
 	database, table := encoding.TableIn(record.Value)

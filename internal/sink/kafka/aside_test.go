@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/test/kafkaserver"
 )
@@ -100,4 +101,27 @@ func TestAnArchiveSetsAsideTheRowsWithNoKeyThatGetOtherIDs(t *testing.T) {
 	if present, aside := f.compacted("t"), f.compacted("t_archived_5"); len(present) != 2 || len(aside) != 1 {
 		t.Errorf("%d rows are under the table's name, and %d aside", len(present), len(aside))
 	}
+}
+
+func TestAReplayFromBeforeWiderRulesSetsAnArchivesRowsAside(t *testing.T) {
+	f, table, all := newFixture(t), newDefinition(5, "t"), keys.Set{keys.Everything}
+	open := func(generation uint64, start destination.Start) *tableWriter {
+		return f.openTables("{table}?", asArchive, func(part *destination.Part) {
+			part.Generation, part.Scope = generation, func() destination.Scope { return destination.Scope{Start: start} }
+		})
+	}
+	w := open(1, destination.Start{Owed: all, Changed: all})
+	must(t, w.list(table), w.deliver(edit(5, 1, "", "1=wide")), open(1, destination.Start{}).list(table))
+	w = open(2, destination.Start{Owed: all})
+	must(t, w.list(table), w.deliver(edit(5, 1, "", "1=")), open(2, destination.Start{}).list(table))
+	f.expectMessages("t", "INSERT t 1=wid", "DELETE t 1=wid", "INSERT t 1=")
+	f.expectMessages("t_archived_5", "INSERT t_archived_5 1=wid")
+}
+
+func TestAfterLostHistoryAnyOtherTableMayHaveTakenAName(t *testing.T) {
+	f := newFixture(t)
+	w := f.openTables("{table}?", asArchive)
+	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")))
+	must(t, w.Define(destination.Schema{TS: 9, Lead: true, Listed: []*fairfeedv1.Table{newDefinition(6, "t")}, Unseen: true}))
+	f.expectMessages("t_archived_5", "INSERT t_archived_5 1=a")
 }

@@ -68,7 +68,10 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			if err := w.matchList(step, s); err != nil {
 				return err
 			}
-			return w.announceList(s)
+			if err := w.announceList(s); err != nil {
+				return err
+			}
+			return w.noteWidened(s.Listed)
 		}
 		told, err := w.asReadersTakeThem(announced, s.Departed)
 		if err != nil {
@@ -189,6 +192,9 @@ func (w *tableWriter) matchList(step addressed.Step, s destination.Schema) error
 		return err
 	}
 	if err := w.vacate(s, vacated, ids); err != nil {
+		return err
+	}
+	if err := w.purgeForgotten(ids); err != nil {
 		return err
 	}
 	if err := w.rebuildEventTopics(ids); err != nil {

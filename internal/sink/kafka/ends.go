@@ -30,6 +30,9 @@ const (
 	recheckInterval = 10 * time.Second
 	// verifyTries outlasts an ordinary election.
 	verifyTries = 12
+	// markerSearchBatches is how many of other producers may lie between a batch and its marker, for a loss of that to be seen.
+	markerSearchBatches = 16
+	controlBatch        = 1 << 5
 )
 
 func (w *writer) knowsNoEnd(topic *description) bool {
@@ -89,37 +92,54 @@ func (w *writer) verifyEnds(ctx context.Context, topic *description, partition, 
 	return nil
 }
 
-// isReplaced is false if retention or compaction has left no batch at that offset.
+// isReplaced is false if retention or compaction has left no batch at that offset. The batch was the last of its transaction there.
+// If its producer's next is no marker, that was lost, and the batch shares the fate of a later transaction, which may be aborted.
 func (w *writer) isReplaced(ctx context.Context, topic *description, partition, leaderEpoch int32, at end) (bool, error) {
 	r := w.newReader(ctx, topic)
 	defer r.close()
 	r.isolation = readUncommitted
+	own, err := r.findBatch(partition, leaderEpoch, at.offset-1, at.offset)
+	if own == nil || own.FirstOffset >= at.offset {
+		return false, err
+	}
+	if newBatchID(own.ProducerID, own.ProducerEpoch, own.FirstSequence) != at.batch {
+		return true, nil
+	}
+	for next, passed := at.offset, 0; passed < markerSearchBatches; passed++ {
+		later, err := r.findBatch(partition, leaderEpoch, next, at.offset)
+		if later == nil || later.ProducerID == own.ProducerID {
+			return later != nil && later.Attributes&controlBatch == 0, err
+		}
+		next = later.FirstOffset + int64(later.LastOffsetDelta) + 1
+	}
+	return false, nil
+}
+
+// findBatch returns the first that has an offset or follows it, or nil. It waits until the partition shows all below known.
+func (r *reader) findBatch(partition, leaderEpoch int32, offset, known int64) (*kmsg.RecordBatch, error) {
 	for failures := 1; ; failures++ {
-		request, leader, err := r.prepareFetch(partition, at.offset-1)
+		request, leader, err := r.prepareFetch(partition, offset)
 		var answer kmsg.FetchResponseTopicPartition
 		if err == nil {
 			wanted := &request.Topics[0].Partitions[0]
 			wanted.PartitionMaxBytes, wanted.CurrentLeaderEpoch, request.MinBytes = 1, leaderEpoch, 0
 			answer, err = r.fetch(leader, request)
 		}
-		var found kmsg.RecordBatch
-		switch {
-		case errors.Is(err, kerr.OffsetOutOfRange):
-			return false, nil
+		switch found := new(kmsg.RecordBatch); {
 		case err == nil && found.ReadFrom(answer.RecordBatches) == nil:
-			return found.FirstOffset < at.offset && newBatchID(found.ProducerID, found.ProducerEpoch, found.FirstSequence) != at.batch, nil
-		case err == nil && answer.HighWatermark >= at.offset:
-			return false, nil
+			return found, nil
+		case errors.Is(err, kerr.OffsetOutOfRange), err == nil && answer.HighWatermark >= known:
+			return nil, nil
 		case errors.Is(err, kerr.FencedLeaderEpoch): // There has been another election.
-			found := description{name: topic.name}
-			if describe(ctx, r.client, &found) == nil {
-				leaderEpoch = max(leaderEpoch, found.leaderEpochs[partition])
+			now := description{name: r.topic.name}
+			if describe(r.ctx, r.client, &now) == nil {
+				leaderEpoch = max(leaderEpoch, now.leaderEpochs[partition])
 			}
 		case isFinal(err):
-			return false, err
+			return nil, err
 		}
-		if r.leaders = nil; failures == verifyTries || !retries.Sleep(ctx, failures) {
-			return false, cmp.Or(err, error(kerr.OffsetNotAvailable))
+		if r.leaders = nil; failures == verifyTries || !retries.Sleep(r.ctx, failures) {
+			return nil, cmp.Or(err, error(kerr.OffsetNotAvailable))
 		}
 	}
 }

@@ -377,3 +377,35 @@ func TestATopicOfKeysIsRefusedIfItsEndsCouldNotBeStored(t *testing.T) {
 	_, err := f.sink("").Open(t.Context(), noEnv, part)
 	sinktest.Stops(t, err, "fewer parts")
 }
+
+func TestALossOfJustATransactionsMarkerStopsTheSink(t *testing.T) {
+	f, losing := newFake(t), new(atomic.Bool)
+	f.intercept(kmsg.EndTxn, func(request kmsg.Request) kmsg.Response {
+		if !losing.Swap(false) {
+			return nil
+		}
+		return request.ResponseKind()
+	})
+	w := f.begin("", 8)
+	must(t, deliver(w, "k=1"))
+	losing.Store(true)
+	must(t, deliver(w, "k=2"))
+	w.ends.doubtLatest()                     // as an election would
+	_, err := w.proveEnds(&w.description, 1) // Its abort takes the confirmed row along.
+	sinktest.Stops(t, err, "has lost records")
+}
+
+func TestASeekWithASnapshotDeletesTheRowsWhoseDeletesWereLost(t *testing.T) {
+	f := newFixture(t)
+	w := f.openTables("{table}?")
+	must(t, w.list(newDefinition(5, "t"), newDefinition(6, "dropped"), newDefinition(4, "live")))
+	must(t, w.deliver(edit(5, 1, "", "1=a"), edit(6, 1, "", "1=b"), edit(4, 1, "", "1=c")))
+	w.removeTable(5) // The register is as after a truncation and a drop.
+	w.removeTable(6)
+	must(t, w.commit())
+	must(t, f.openTables("{table}?", owing(4, 7), func(part *destination.Part) { part.Generation++ }).list(newDefinition(7, "t"), newDefinition(4, "live")))
+	f.expectMessages("live", "INSERT live 1=c") // That is for its own clear.
+	if left := f.compacted("t", "dropped"); len(left) > 0 {
+		t.Errorf("%d rows are left", len(left))
+	}
+}

@@ -46,8 +46,8 @@ type clearing struct {
 	BeforeTS uint64
 	// OwnOnly spares every key whose last record lacks this subscription's id.
 	OwnOnly bool
-	// Aside is the name to which an archive's rows move, if they do.
-	Aside string
+	// Purpose tells apart those that take only some rows of their keys.
+	Purpose string
 }
 
 // bookmark is how far a clear has come.
@@ -66,7 +66,7 @@ type bookmark struct {
 func (c clearing) covers(other clearing) bool {
 	whole := func(share keys.Share) keys.Set { return share.Ranges.Subtract(share.HashedRanges) }
 	a, b := c.Cleared, other.Cleared
-	return c.BeforeTS == other.BeforeTS && c.OwnOnly == other.OwnOnly && c.Aside == other.Aside && a.Part == b.Part && a.Parts == b.Parts &&
+	return c.BeforeTS == other.BeforeTS && c.OwnOnly == other.OwnOnly && c.Purpose == other.Purpose && a.Part == b.Part && a.Parts == b.Parts &&
 		len(whole(b).Subtract(whole(a))) == 0 && len(b.HashedRanges.Subtract(a.HashedRanges)) == 0
 }
 

@@ -8,7 +8,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/fairfeed/fairfeed/internal/model/change"
+	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
+	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
@@ -22,7 +24,8 @@ type purge struct {
 	reader *reader
 	// stops has the error for each physical id that must have had no record.
 	stops map[int64]error
-	// aside is set if it takes all the rows of one name, and writes them again under another.
+	// only, unless nil, picks among the rows of the cleared keys. aside is set if they are written again under another name.
+	only  func(*kgo.Record) bool
 	aside *aside
 	// doomed sorts the offsets of the rows that a pass has found. Each is a commit timestamp there.
 	doomed *sorter.Spool
@@ -62,6 +65,37 @@ func (w *tableWriter) purge(ids []int64, left []string, b *bookmark, stops map[i
 	return nil
 }
 
+// purgeForgotten deletes the rows that the register has as deleted, once a seek owes every table. That is the remedy
+// after Kafka has lost records, and those may have been deletes. No other part writes meanwhile, whose rows could have the same keys.
+func (w *tableWriter) purgeForgotten(listed []int64) error {
+	if w.eventsOnly || w.part.Skips.Any() || w.part.Generation == 1 || len(row.Ranges(listed).Subtract(w.part.Scope().Owed)) > 0 {
+		return nil
+	}
+	var names []string
+	for name, entry := range w.register.topics {
+		if entry.Store == w.register.store && entry.Shape == w.protocol.Shape() && entry.Skips == "" && entry.EventsBy == 0 {
+			names = append(names, name)
+		}
+	}
+	topics := w.topicsNamed(names)
+	if err := w.lookFor(topics); err != nil {
+		return err
+	}
+	b := w.findBookmark(clearing{Cleared: keys.Share{Ranges: keys.Set{keys.Everything}}, BeforeTS: w.tables.TS + 1, Purpose: "forgotten"})
+	for _, topic := range slices.DeleteFunc(topics, func(topic *description) bool { return !w.isIntact(topic) }) {
+		p := &purge{bookmark: b}
+		p.only = func(record *kgo.Record) bool {
+			entry, partition := w.register.tables[addressed.IDOf(readHeaders(record).keyBytes)], int(p.Pass.Partition)
+			return entry.Topic != topic.name || partition < len(entry.From) && record.Offset < entry.From[partition]
+		}
+		if err := w.purgeTopic(topic, nil, true, p); err != nil {
+			return err
+		}
+	}
+	w.forget(b)
+	return nil
+}
+
 // purgeTopic reads each partition that may have rows from its offset in starts, which must still be there. With whole it reads all that is.
 func (w *tableWriter) purgeTopic(topic *description, starts []int64, whole bool, p *purge) error {
 	r, err := w.openReader(topic)
@@ -92,7 +126,7 @@ func (p *purge) note(record *kgo.Record) {
 	if !h.isChange() {
 		return
 	}
-	covered := p.For.Cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h) && p.aside.takes(record)
+	covered := p.For.Cleared.Contains(h.keyBytes) && !p.isOfOtherStore(h) && (p.only == nil || p.only(record))
 	if id, _, _ := row.SplitKey(h.keyBytes); covered {
 		p.Met[id] = true
 	}
@@ -155,9 +189,9 @@ func (p *purge) deleteAt(offsets []int64) (failure error) {
 }
 
 // mayBeWithheld reports whether a row may have values that the subscription no longer sends, and that its delete must not repeat.
-// Such rows go at once, except from the topics of an archive or of events.
+// Such rows go at once, except from the topics of an archive or of events, or if their deletes were lost.
 func (p *purge) mayBeWithheld(storeKey []byte) bool {
-	return p.part.Scope().Narrowed.Contains(string(storeKey)) || p.part.Skips.Any() || p.register.topics[p.reader.topic.name].EventsBy != 0
+	return p.part.Scope().Narrowed.Contains(string(storeKey)) || p.part.Skips.Any() || p.only != nil || p.register.topics[p.reader.topic.name].EventsBy != 0
 }
 
 // deleteRowOf gives the delete at least the row's own timestamp, or a reader who compares those would ignore it.
@@ -168,7 +202,7 @@ func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 	}
 	ts := max(p.For.BeforeTS, 1) - 1
 	written := last.Value
-	if p.mayBeWithheld(h.keyBytes) {
+	if p.aside == nil && p.mayBeWithheld(h.keyBytes) {
 		written = p.protocol.OnlyKey(last.Key, written)
 	}
 	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(written)), written, max(ts, h.version.CommitTS), p.records.now.UnixMilli())

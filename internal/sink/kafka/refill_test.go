@@ -208,7 +208,9 @@ func TestRowsMoveBetweenPartitionsOnlyForReadersThatCanFollow(t *testing.T) {
 	released := w.register.spreads[nameOf(table)]
 	released.Checked = false
 	w.putSpread(nameOf(table), released)
-	must(t, w.commit(), f.openTables(moving).list(table))
+	must(t, w.commit())
+	w = f.openTables(moving)
+	must(t, w.list(table), w.replace(nil, newDefinition(6, "_t_gho")), w.replace(table, newDefinition(table.Id, "renamed")))
 }
 
 func TestAClearGoesOnFromAnEmptyDisk(t *testing.T) {

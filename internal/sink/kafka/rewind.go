@@ -10,6 +10,7 @@ import (
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
+	"github.com/fairfeed/fairfeed/internal/tidb/row"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
@@ -83,14 +84,16 @@ func (w *tableWriter) findDiffering(listed []*fairfeedv1.Table) (differing []*fa
 	differing = slices.DeleteFunc(slices.Clone(listed), func(table *fairfeedv1.Table) bool {
 		t := w.register.spreads[nameOf(table)].Told
 		return t != nil && bytes.Equal(t.Table, encodeTold(table)) && !isUndone(nameOf(table), table) &&
-			!w.hasOtherPartitions(t, table) && !w.sendsKeylessAgain(t, table)
+			!w.hasOtherPartitions(t, table) && !w.sendsKeylessAgain(t, table) && !w.replaysNarrower(table)
 	})
 	names, remade := w.toldNames(differing), map[int64]bool{}
 	for _, table := range differing {
 		name := names[table.Id]
 		later := w.toldBefore(name, ^uint64(0))
 		isKept := w.part.Skips.Any() && later != nil && !convertsColumns(later, table)
-		if !isKept && (isUndone(name, table) || isUndone(nameOf(table), table)) {
+		t := w.register.spreads[name].Told
+		isUnfit := w.part.Skips.Any() && later != nil && !t.Ahead && t.isBefore(w.tables.TS+1) && t.WidestTS <= w.tables.TS && !takesRowsOf(table, later)
+		if isUnfit || w.replaysNarrower(table) || !isKept && (isUndone(name, table) || isUndone(nameOf(table), table)) {
 			remade[table.Id] = true
 		}
 	}
@@ -187,11 +190,35 @@ func withTypesOf(model, table *fairfeedv1.Table) *fairfeedv1.Table {
 	return table
 }
 
+// replaysNarrower reports whether an archive's stream has gone back to before its rules were widened. The replay has the former columns,
+// and would replace the values that only the scan after that change brought.
+func (w *tableWriter) replaysNarrower(table *fairfeedv1.Table) bool {
+	s := w.register.spreads[nameOf(table)]
+	return s.TableID == table.Id && w.tables.TS < s.WidenedTS && s.WidenedIn != w.part.Generation
+}
+
+// noteWidened ends a list.
+func (w *tableWriter) noteWidened(listed []*fairfeedv1.Table) error {
+	scope := w.part.Scope()
+	widened := scope.Changed.Subtract(scope.Narrowed)
+	for _, table := range listed {
+		s, known := w.register.spreads[nameOf(table)]
+		if known && w.part.Skips.Any() && !w.eventsOnly && widened.Overlaps(row.Range(schema.PhysicalIDs(table)[0])) {
+			s.WidenedTS = w.notice.Epoch
+		} else if w.tables.TS >= s.WidenedTS || s.WidenedIn == w.part.Generation {
+			continue
+		}
+		s.WidenedIn = w.part.Generation
+		w.putSpread(nameOf(table), s)
+	}
+	return w.commit()
+}
+
 // remadeIDs returns the physical ids of the tables that a list makes anew.
 func (w *tableWriter) remadeIDs(listed []*fairfeedv1.Table) (ids []int64) {
-	differing, remade := w.findDiffering(listed)
-	for _, table := range differing {
-		if remade[table.Id] {
+	_, remade := w.findDiffering(listed)
+	for _, table := range listed {
+		if remade[table.Id] || w.replaysNarrower(table) {
 			ids = append(ids, schema.PhysicalIDs(table)...)
 		}
 	}

@@ -40,6 +40,9 @@ type spread struct {
 	Checked bool `json:"checked,omitempty"`
 	// LeftIn is the topic in which the table of TableID has left an archive's rows, if it no longer has the name.
 	LeftIn string `json:"left_in,omitempty"`
+	// WidenedTS is about when new rules last gave an archive more of the table, and WidenedIn the generation that has had the rows since.
+	WidenedTS uint64 `json:"widened_ts,omitempty,string"`
+	WidenedIn uint64 `json:"widened_in,omitempty"`
 	// KeyMark follows the name in an archive's keys, once DDL messages have renamed a table from it. So compaction spares that one's records.
 	KeyMark string `json:"key_mark,omitempty"`
 	// Told is nil unless the sink sends DDL messages, and its readers have had a table of that name.
@@ -136,10 +139,14 @@ func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 	if w.eventsOnly && next.Everywhere { // Its next rows may go anywhere.
 		next = newSpread(t, topic.ID)
 	}
+	next.WidenedTS, next.WidenedIn = former.WidenedTS, former.WidenedIn
 	next.Told, next.KeyMark, next.Mixed, next.Everywhere = former.Told, former.KeyMark, mixed && w.eventsOnly, mixed && !w.eventsOnly
 	if next.Checked = next.Checked || topic.EventsBy != 0; next.Checked && !next.Everywhere && topic.Partitions > 1 {
 		if err := w.checkRowsStay(t, next); err != nil {
-			return next, err
+			if topic.EventsBy != 0 || !w.register.wasNeverChecked(t.partitioning) {
+				return next, err
+			}
+			next.Checked = false
 		}
 	}
 	// An earlier release stored Everywhere for events too, and nobody had asked for it.
@@ -147,6 +154,16 @@ func (w *tableWriter) nextSpread(former spread, t *table) (spread, error) {
 		return next, nil
 	}
 	return next, w.checkSpread(t.FullName(), next, topic)
+}
+
+// wasNeverChecked reports whether an earlier release has hashed some table so. Its readers take any other table's rows the same way.
+func (r *register) wasNeverChecked(by partitioning) bool {
+	for _, s := range r.spreads {
+		if !s.Checked && s.By.equal(by) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkRowsStay fails if one key's records may fall into several partitions. No records could then suit every reader:

@@ -24,6 +24,8 @@ type removals struct {
 	partitions map[int64]bool
 	// columns has a table's id and its column's.
 	columns map[[2]int64]bool
+	// unseen is as in destination.Schema.
+	unseen bool
 }
 
 type removal struct {
@@ -32,7 +34,7 @@ type removal struct {
 }
 
 func newRemovals() removals {
-	return removals{map[int64]removal{}, map[int64]bool{}, map[[2]int64]bool{}}
+	return removals{tables: map[int64]removal{}, partitions: map[int64]bool{}, columns: map[[2]int64]bool{}}
 }
 
 func (w *writer) noteRemovals(ts uint64, c *fairfeedv1.TableChange) {
@@ -165,7 +167,7 @@ func (w *writer) archive(takers map[Name]int64) error {
 		_, dropped := w.removals.tables[id]
 		switch taker := takers[t.Name]; {
 		case w.wanted[id] != nil || w.missing[t.Serial] || !w.keeps(t):
-		case w.owned[taker] != nil || taker != 0 && w.departed[t.ID] || taker == 0 && dropped:
+		case w.owned[taker] != nil || taker != 0 && (w.departed[t.ID] || w.removals.unseen) || taker == 0 && dropped:
 			w.due[id] = true
 			err = w.setAside(id)
 		case taker == 0 && t.abandoned():

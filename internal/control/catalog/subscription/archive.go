@@ -32,7 +32,7 @@ func (s *Subscription) NoteFormerRules(next *catalogv1.Head, safepoint uint64) {
 }
 
 // NotesAfterSeek returns an archive's with those of the DDLs that a seek skips, or nil if it adds none.
-// A seek with a snapshot must work when the definitions cannot be read, so it then adds none.
+// A seek with a snapshot must work when the definitions cannot be read, so it then notes only that.
 func (e Standing) NotesAfterSeek(ctx context.Context, tables Definitions, ts uint64) *fairfeedv1.ArchiveNotes {
 	from, skips := e.Progress.Slowest().TS, sinkkind.SkipsOf(e.Head.Spec.Sink)
 	if tables == nil || ts <= from || !skips.Any() {
@@ -48,7 +48,10 @@ func (e Standing) NotesAfterSeek(ctx context.Context, tables Definitions, ts uin
 		TrimArchiveNotes(notes)
 	})
 	skipped.NoteDeparted(notes)
-	if TrimArchiveNotes(notes); err != nil || proto.Size(notes) == 0 {
+	if err != nil {
+		notes.UnseenTs = ts
+	}
+	if TrimArchiveNotes(notes); proto.Size(notes) == 0 {
 		return nil
 	}
 	return notes
