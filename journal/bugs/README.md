@@ -62,7 +62,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
-- [A folder or a table refuses a subscription that is created afresh, as the manual prescribes for an old export](create-afresh-refused.md)
 
 ## Fixed
 
@@ -684,6 +683,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [A folder or a table refused a subscription that was created afresh](create-afresh-refused.md)
 - [The readers of an archive hid a renamed table's earlier rows behind the next table of its name](rotation-hides-rows-of-former-ids.md)
 - [The readers left out a table that one part had altered](table-vanishes-between-parts.md)
 - [Spark read an added column's default as NULL](spark-loses-added-default.md)

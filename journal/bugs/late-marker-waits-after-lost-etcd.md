@@ -12,6 +12,9 @@ The wait loses nothing, so it was kept.
 
 [A floor in the ledger](unlisted-files-outlast-lost-etcd.md) would not help either. It shows only that the folder is behind, as it also is in the midst of a restore.
 
+**Why no rule can do it.** `files.TestACrashAndALateMarkerLeaveJustWhatARestoreUnderWayMay` shows that this folder too is a part of a later backup. To go on, the sink must leave readers something under the marker's number. If the marker is late, its files never come, so it must be replaced. If it is the backup's, the restore will not bring it again, so it must stay.
+Writing its changes again under later numbers fails once the backup's next marker lands, since a reader then gets later changes before them. The object's time tells only that a marker is not late: a PUT can land for 15 minutes, and so can a restored copy of it.
+
 **To avoid it.** Once the restore is over, delete the marker. The sink then goes on by itself.
 
 **Test.** `files.TestALateMarkerAboveARestoredChainGoesThoughAcknowledgementsWereLost` is expected to fail. It also checks that remedy.

@@ -12,6 +12,14 @@ Waiting an hour would only make the loss rarer, since nothing tells the sink whe
 
 Keeping a floor in the ledger, beside each ceiling, was weighed later and not built. The doubt is about the one number after the last acknowledgement, so only the exact acknowledgement would settle it. That is a second write to PD's etcd for each marker, and is lost too if the catalog is in that etcd.
 
+**Why no rule can do it.** `files.TestACrashAndALateMarkerLeaveJustWhatARestoreUnderWayMay` shows that the crashed folder is, byte for byte, a part of a later backup. So any rule needs a sign from outside those bytes. Three more were weighed, and none built:
+
+| Sign | Why it is unsafe |
+|---|---|
+| The files' times of creation, which no restore keeps | A restore that copies only what is missing leaves the file as old as a crash would, with its marker still to come |
+| A token that a writer leaves before its files, and removes after its marker | A backup has both token and marker if it is taken between the two, or copies them at different times. It would make the loss rare, for two more requests a marker |
+| That a reader has deleted the marker of that number, as it may only after the restore | A restore that first empties the folder removes that marker too |
+
 **To avoid it.** Once the sink delivers again and no restore is under way, delete the files that the marker of their number does not list.
 
 **Test.** `files.TestACrashsUnlistedFilesGoThoughAcknowledgementsWereLost` is expected to fail.

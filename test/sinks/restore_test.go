@@ -234,20 +234,28 @@ func TestAFolderThatIsRestoredAfterACrashListsNothingUnderUnacknowledgedNumbers(
 	}
 }
 
-// The manual prescribes that for an export which is too old. Nothing shows the sink that the former subscription is gone.
+// The manual prescribes that for an export which is too old.
 func TestASubscriptionThatIsCreatedAfreshTakesItsFormerPlace(t *testing.T) {
 	t.Parallel()
-	r := startQuietRig(t)
+	r, staging := startQuietRig(t), startQuietRig(t)
 	for name, to := range map[string]restorable{"folder": directory{r.fileDir}, "ledger": needPostgres(r, "fsync=off")} {
 		s, uri := &restoring{rig: r, to: to, name: name}, to.uri(name, restoreParams(to))
-		s.put(name+"/kept", "new")
-		s.create(name, uri, "--wait")
-		s.do("delete", "--force")
-		out, err := r.try("subscription", "create", name, "--prefix", name+"/", "--sink", uri)
-		if err != nil && !strings.Contains(out, "another subscription") {
-			t.Errorf("it failed for another reason: %s", out)
+		s.put(name+"/kept", "old")
+		s.put("dropped/"+name, "old")
+		s.create(name, uri, "--prefix", "dropped/"+name, "--parts", "3", "--wait")
+		if name == "ledger" {
+			staging.fails("another subscription", "subscription", "create", name, "--prefix", name+"/", "--sink", uri)
 		}
-		testtool.KnownIssue(t, "create-afresh-refused", err)
+		s.do("delete", "--force")
+		s.fails("another subscription", "subscription", "create", "stranger", "--prefix", name+"/", "--sink", uri)
+		s.put(name+"/kept", "new")
+		s.create(name, uri, "--parts", "2", "--wait")
+		s.pause()
+		s.do("resume")
+		s.awaitDelivery(name)
+		if got := to.rows(name); len(got) != 1 || got[name+"/kept"] != "new" {
+			t.Errorf("%s has %v", name, got)
+		}
 	}
 }
 

@@ -291,9 +291,12 @@ func (w *stepWriter) addTables(commit schema.Commit) error {
 func (w *stepWriter) derive(commit schema.Commit, effect *fairfeedv1.TableChange) (hasRows bool) {
 	shown := &fairfeedv1.TableChange{Before: effect.Before, After: effect.After}
 	w.view.At(commit.TS).Amend(shown)
-	// An archive's rows may not fit another type or key, and are then set aside.
-	rekeyed := effect.Before != nil && effect.After != nil && !slices.Equal(keyIDs(effect.Before), keyIDs(effect.After))
-	return commit.Derive(effect) && !shown.Snapshot && (!w.isArchive || !effect.Snapshot || len(effect.Converted) == 0 && !rekeyed)
+	hasRows = commit.Derive(effect) && !shown.Snapshot
+	// An archive's kept rows may not fit another type or key. They are then set aside, and the live ones with them.
+	if w.isArchive && effect.Before != nil && effect.After != nil && (len(effect.Converted) > 0 || !slices.Equal(keyIDs(effect.Before), keyIDs(effect.After))) {
+		effect.Emptied, effect.EmptiedPartitions, effect.Snapshot, hasRows = true, nil, true, false
+	}
+	return hasRows
 }
 
 func keyIDs(table *fairfeedv1.Table) (ids []int64) {

@@ -95,7 +95,8 @@ func (c chain) stem(sequence uint64) string {
 
 func (c chain) name(sequence uint64) string { return c.stem(sequence) + ".json" }
 
-// last returns the newest marker that continues the chain, or a zero one, and any above it. It refuses another subscription's.
+// last returns the newest marker that continues the chain, or a zero one, and any above it.
+// It refuses another subscription's. A predecessor's, of which checkOwner is the judge, has no position.
 func (c chain) last(ctx context.Context, source destination.Source) (_ marker, strays []stray, _ error) {
 	for below := ""; ; {
 		name, err := c.lastName(ctx, below)
@@ -103,7 +104,9 @@ func (c chain) last(ctx context.Context, source destination.Source) (_ marker, s
 			return marker{}, strays, err
 		}
 		m, err := c.read(ctx, name)
-		if err == nil && m.SubscriptionID != source.ID {
+		if (owner{m.Subscription, m.SubscriptionID}).precedes(source) {
+			m.Position, m.ResumeTS, m.Watermark = nil, 0, 0
+		} else if err == nil && m.SubscriptionID != source.ID {
 			err = anothersPlace(m.Subscription)
 		}
 		if err != nil {

@@ -106,13 +106,15 @@ func (f *files) Check(ctx context.Context, env destination.Environment, source d
 	if err == nil && !env.Passive {
 		var last marker
 		err = together(func() error {
-			_, err := checkOwner(ctx, place, source)
+			_, err := checkOwner(ctx, place, source, f.heirsFile(env, source))
 			return err
 		}, func() (err error) {
 			last, _, err = chain{place: place}.last(ctx, source)
 			return err
 		})
-		found.Delivered, found.Epoch = last.Sequence > 0, last.Epoch
+		if last.SubscriptionID == source.ID {
+			found.Delivered, found.Epoch = last.Sequence > 0, last.Epoch
+		}
 	}
 	if err != nil || strings.HasSuffix(found.Place, " "+noName) { // A probe would create the folder.
 		return found, err

@@ -24,7 +24,7 @@ func (c chain) has(ctx context.Context, m marker) (bool, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return stored.Session == m.Session && stored.Time.Equal(m.Time) && bytes.Equal(stored.Position, m.Position), err
+	return stored.Session == m.Session && stored.Time.Equal(m.Time) && (m.Position == nil || bytes.Equal(stored.Position, m.Position)), err
 }
 
 func (c chain) hasFilesOf(ctx context.Context, m marker) (bool, error) {

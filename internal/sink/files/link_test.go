@@ -256,3 +256,21 @@ func TestCompressedFilesGrowBackAfterATimeout(t *testing.T) {
 		t.Errorf("files now end at %d bytes", size)
 	}
 }
+
+func TestOnlyALaterNamesakeOfTheSameStoreAndShapeInheritsAPlace(t *testing.T) {
+	f, heir := newFixture(t, ""), sinktest.Part(2)
+	f.env.StoreID, heir.ID = 1, heir.ID+5
+	former, staging := f.open(1), f.env
+	must(t, deliver(former, "1"))
+	staging.StoreID++
+	sinktest.Stops(t, sinktest.Check(t, f.sink, staging, heir.Source), "another subscription")
+	sinktest.Stops(t, sinktest.Check(t, sinktest.Parse(t, Parse, "file:orders?format=parquet"), f.env, heir.Source), "another subscription")
+
+	w := sinktest.Open(t, f.sink, f.env, heir).(*writer)
+	if must(t, deliver(w, "2")); w.Last().Position != nil || w.last.Sequence != 3 {
+		t.Errorf("the heir went on from %q, and its rows are in marker %d", w.Last().Position, w.last.Sequence)
+	}
+	sinktest.Fails(t, deliver(former, "3"), "")
+	_, err := f.sink.Open(t.Context(), f.env, sinktest.Part(3))
+	sinktest.Stops(t, err, "another subscription")
+}

@@ -140,13 +140,13 @@ func (w *writer) fillLostNumbers() error {
 			w.part.Report(fmt.Errorf("adding empty markers up to number %d for those that the place has lost, and now at %d; `update` the sink to an empty place to do without", lost, w.next.Sequence))
 		}
 		if w.next.Epoch = w.epoch; w.found.Sequence > 0 {
-			w.next.Generation, w.next.Parts, w.next.Epoch = w.found.Generation, w.found.Parts, w.found.Epoch
+			w.next.SubscriptionID, w.next.Generation, w.next.Parts, w.next.Epoch = w.found.SubscriptionID, w.found.Generation, w.found.Parts, w.found.Epoch
 		}
 		if err := w.addNext(destination.Checkpoint{Position: w.found.Position, ResumeTS: w.found.ResumeTS}); err != nil {
 			return err
 		}
 	}
-	return nil
+	return w.voidPredecessors()
 }
 
 // mayBeRestored reports whether a file that was written for a marker is of a session from before the last restore.

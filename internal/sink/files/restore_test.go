@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -465,6 +466,40 @@ func TestNoMarkerIsAddedUnderANumberThatCannotBeReserved(t *testing.T) {
 	sinktest.Fails(t, c.step(), "no etcd")
 	if _, err := os.Stat(c.path(chain{}.name(1))); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a look for the marker gave %v", err)
+	}
+}
+
+// Whatever a writer does in the first place, it does in the second. There it would destroy what the restore has just brought.
+func TestACrashAndALateMarkerLeaveJustWhatARestoreUnderWayMay(t *testing.T) {
+	contents := func(c *counter) map[string]string {
+		all := map[string]string{}
+		for _, name := range filesOf(t, c.path("")) {
+			data, err := os.ReadFile(c.path(name))
+			must(t, err)
+			all[name] = string(data)
+		}
+		return all
+	}
+	c := &counter{fixture: newFixture(t, "")}
+	defer c.stop()
+	must(t, c.step())
+	olderBackup, crashed := contents(c), map[string]string{}
+	c.w.chain.place = intercepted{c.w.chain.place, func(create func() error) error {
+		crashed = contents(c)
+		return create()
+	}}
+	must(t, c.step())
+	landedLate, backup := maps.Clone(olderBackup), contents(c)
+	landedLate[c.w.chain.name(2)] = backup[c.w.chain.name(2)]
+	for _, place := range []map[string]string{crashed, landedLate} {
+		for name, data := range place {
+			if stored, found := backup[name]; !found || stored != data {
+				t.Errorf("%s tells the place from a part of the backup", name)
+			}
+		}
+		if len(place) <= len(olderBackup) || len(place) >= len(backup) {
+			t.Errorf("the place has %d files, between backups of %d and %d", len(place), len(olderBackup), len(backup))
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type writer struct {
 	identity destination.Identity
 	chain    chain
 	part     destination.Part
+	// inherits says that an earlier subscription of the same name has had the place.
+	inherits bool
 	// cutter takes the rows of keys.
 	cutter
 	// found is the marker that was last at Open, and last the one that is now.
@@ -76,7 +78,7 @@ func (f *files) Open(ctx context.Context, env destination.Environment, part dest
 	w.identity, err = f.identify(ctx, place, part.Identity.Place == "")
 	// The caller refuses any other place, such as an empty folder where a mount is missing.
 	if err == nil && cmp.Or(part.Identity.Place, w.identity.Place) == w.identity.Place {
-		if err = claim(ctx, place, part.Source); err == nil {
+		if err = w.claim(env); err == nil {
 			err = w.findEnd()
 		}
 	}

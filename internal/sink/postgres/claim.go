@@ -23,13 +23,14 @@ func (p *postgres) beginAlone(ctx context.Context, conn *link) error {
 
 // prepare begins a transaction in which the tables exist, have the right shape, and are source's or nobody's.
 // It returns the parts' progress, of which a table that is nobody's has none. A check has no catalog, and takes nothing.
-func (p *postgres) prepare(ctx context.Context, conn *link, source destination.Source, catalog *destination.Catalog) ([]progress, error) {
+// adopts says that the rows which it has are to be replaced.
+func (p *postgres) prepare(ctx context.Context, conn *link, source destination.Source, storeID uint64, catalog *destination.Catalog) (_ []progress, adopts bool, _ error) {
 	if err := p.beginAlone(ctx, conn); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	found, err := p.findOrCreate(ctx, conn)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	parts, err := p.table.readProgress(ctx, conn)
 	var trusted bool
@@ -39,20 +40,40 @@ func (p *postgres) prepare(ctx context.Context, conn *link, source destination.S
 	if err == nil && len(parts) > 0 && parts[0].SubscriptionID != source.ID && catalog != nil {
 		err = p.table.checkOwnerIsGone(ctx, conn, *catalog, parts[0], trusted)
 	}
+	if adopts = p.adopts; err == nil && trusted && !adopts && parts[0].SubscriptionID != source.ID && parts[0].Subscription == source.Name {
+		err = conn.QueryRow(ctx, "SELECT coalesce(obj_description(to_regclass($1), 'pg_class') = $2, false)", p.table.progress(), storeComment(storeID)).Scan(&adopts)
+	}
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, false, err
 	case !trusted:
 	case parts[0].Format > progressFormat:
-		return nil, destination.Permanentf("its progress has format %d, and this fairfeed reads format %d", parts[0].Format, progressFormat)
+		return nil, false, destination.Permanentf("its progress has format %d, and this fairfeed reads format %d", parts[0].Format, progressFormat)
 	case parts[0].SubscriptionID == source.ID:
-		return parts, nil
-	case !p.adopts:
-		return nil, destination.Permanentf("it holds the rows of another subscription, which is or was named %.128q; %s", parts[0].Subscription, adoptRemedy)
+		return parts, false, nil
+	case !adopts:
+		return nil, false, destination.Permanentf("it holds the rows of another subscription, which is or was named %.128q; %s", parts[0].Subscription, adoptRemedy)
 	case source.ID != 0 && source.ID < parts[0].SubscriptionID: // or two that adopt would take it from each other for ever
-		return nil, destination.Permanentf("it holds the rows of a later subscription, which is or was named %.128q; choose another table", parts[0].Subscription)
+		return nil, false, destination.Permanentf("it holds the rows of a later subscription, which is or was named %.128q; choose another table", parts[0].Subscription)
 	}
-	return nil, p.adopt(ctx, conn)
+	return nil, adopts, p.table.adopt(ctx, conn, adopts)
+}
+
+// storeComment is the progress table's. It lets a later subscription of the same name and store take the table, since a store's ledger
+// gives a name to one at a time. A new column would have had to wait for every reader.
+func storeComment(storeID uint64) string {
+	return fmt.Sprint("The progress of a fairfeed sink of store ", storeID)
+}
+
+// nameStore leaves the comment to the table's owner.
+func (t table) nameStore(ctx context.Context, conn *link, storeID uint64) error {
+	var due bool
+	err := conn.QueryRow(ctx, "SELECT pg_has_role(relowner, 'USAGE') AND obj_description(oid, 'pg_class') IS DISTINCT FROM $2 FROM pg_class WHERE oid = to_regclass($1)",
+		t.progress(), storeComment(storeID)).Scan(&due)
+	if due && storeID != 0 {
+		conn.later("COMMENT ON TABLE " + t.progress() + " IS '" + storeComment(storeID) + "'")
+	}
+	return err
 }
 
 // checkOwnerIsGone passes an empty table for which the owner's progress does not vouch.
@@ -115,9 +136,8 @@ func (t table) createCompanions(ctx context.Context, conn *link) error {
 	return t.createView(ctx, conn)
 }
 
-// adopt takes a table for which no progress of this subscription vouches. It must be empty, unless the URI says that its rows may go.
-func (p *postgres) adopt(ctx context.Context, conn *link) error {
-	t := p.table
+// adopt takes a table for which no progress of this subscription vouches. It must be empty, unless its rows may go.
+func (t table) adopt(ctx context.Context, conn *link, rowsMayGo bool) error {
 	if err := t.guard(ctx, conn); err != nil {
 		return err
 	}
@@ -125,7 +145,7 @@ func (p *postgres) adopt(ctx context.Context, conn *link) error {
 	if err != nil {
 		return err
 	}
-	if hasRows && !p.adopts {
+	if hasRows && !rowsMayGo {
 		return destination.Permanentf("it has rows that the sink cannot vouch for, as a table does that was filled by others, restored without %s and %s, or left without its trigger; %s",
 			t.name+progressSuffix, t.name+marksSuffix, adoptRemedy)
 	}
@@ -183,12 +203,15 @@ func (p *postgres) makeWay(ctx context.Context, conn *link, part destination.Par
 }
 
 // claim stores the part's session in its row, after which no former owner can commit.
-func (w *writer) claim() error {
+func (w *writer) claim(storeID uint64) error {
 	ctx, conn, t, part := w.ctx, w.conn, w.table, w.part
 	if err := w.makeWay(ctx, conn, part); err != nil {
 		return err
 	}
-	earlier, err := w.prepare(ctx, conn, part.Source, &part.Catalog)
+	earlier, adopts, err := w.prepare(ctx, conn, part.Source, storeID, &part.Catalog)
+	if err == nil {
+		err = t.nameStore(ctx, conn, storeID)
+	}
 	if err == nil && (len(earlier) == 0 || !earlier[0].sharesKeysAs(part)) {
 		err = t.carryGaps(ctx, conn, func() error { return t.divide(ctx, conn, part) })
 	}
@@ -208,7 +231,7 @@ func (w *writer) claim() error {
 	}
 	scope := part.Scope()
 	err = w.loadGaps(scope)
-	if err == nil && len(earlier) == 0 && w.adopts && !scope.Skipped {
+	if err == nil && adopts && !scope.Skipped {
 		err = w.markAdopted()
 	}
 	if err != nil {

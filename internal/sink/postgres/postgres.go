@@ -61,7 +61,7 @@ func (p *postgres) Check(ctx context.Context, env destination.Environment, sourc
 	if env.Passive {
 		return destination.Finding{}, nil
 	}
-	parts, err := p.prepare(ctx, conn, source, nil)
+	parts, _, err := p.prepare(ctx, conn, source, env.StoreID, nil)
 	if err == nil {
 		err = p.table.rehearse(ctx, conn)
 	}

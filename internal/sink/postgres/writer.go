@@ -51,7 +51,7 @@ func (p *postgres) Open(ctx context.Context, env destination.Environment, part d
 		return nil, err
 	}
 	w := &writer{postgres: p, session: opened, part: part, filling: sorter.NewPiles(budget.New(math.MaxInt64), nil)}
-	if err := w.watch(w.claim); err != nil {
+	if err := w.watch(func() error { return w.claim(env.StoreID) }); err != nil {
 		w.Close()
 		return nil, err
 	}
