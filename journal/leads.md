@@ -77,7 +77,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Kafka and webhooks
 
-- A seek with a snapshot after a loss of records does not repeat the DDL messages that were lost.
 - Seen: of 16 simultaneous deletes or moves of sinks with the same keys at one receiver, some are refused and must be repeated. No copy was wrong.
 - Seen: with 300 sinks at one receiver and frequent updates, a puller takes up to 0.2 more cores, perhaps in `Voided`.
 - Seen once, on starved cores: history seed 96136 broke `genuine` for a Kafka clear's delete. A restore of etcd had cut that clear short, and the run ended before the rescan that follows a restore, with no watermark since. So the delete was probably sound, but its key was not seen to come again.

@@ -35,6 +35,8 @@ const (
 	controlBatch        = 1 << 5
 )
 
+var errUnmarked = errors.New("a transaction's marker is yet to come")
+
 func (w *writer) knowsNoEnd(topic *description) bool {
 	for partition := range int32(topic.allPartitions) {
 		if w.ends.byKey[topic.endKey(partition)] != nil {
@@ -56,7 +58,7 @@ func (w *writer) noteEnds(now map[string]*description) error {
 			return err
 		}
 		rank := e.recent[key]
-		e.put(key, end{took.end, took.last, topic.leaderEpochs[name.number]}) // An election since then may have come after the batch.
+		e.put(key, end{offset: took.end, batch: took.last, leaderEpoch: topic.leaderEpochs[name.number]}) // An election since then may have come after the batch.
 		if !w.transaction.topics[name.topic] {
 			e.recent[key] = rank
 		} else if !w.part.Tables || name.topic != w.topic {
@@ -72,12 +74,17 @@ func (w *writer) noteEnds(now map[string]*description) error {
 
 // verifyEnds fails if another batch has taken the place of one that a partition had confirmed. It is as long as those were.
 func (w *writer) verifyEnds(ctx context.Context, topic *description, partition, leaderEpoch int32) error {
-	key, elected := topic.endKey(partition), false
-	for _, at := range w.ends.byKey[key] {
+	key, elected, unmarked := topic.endKey(partition), false, false
+	for i, at := range w.ends.byKey[key] {
 		if at.leaderEpoch == leaderEpoch {
 			continue
 		}
 		switch replaced, err := w.isReplaced(ctx, topic, partition, leaderEpoch, at); {
+		case errors.Is(err, errUnmarked):
+			unmarked, w.ends.byKey[key][i].unmarkedSince = true, cmp.Or(at.unmarkedSince, time.Now())
+			if time.Since(w.ends.byKey[key][i].unmarkedSince) > transactionTimeout { // It may still come, so this stop is not stored.
+				return w.errLostRecords(topic.name, partition)
+			}
 		case err != nil:
 			return fmt.Errorf("looking for the last records that partition %d of topic %s has confirmed: %w", partition, topic.name, err)
 		case replaced:
@@ -85,7 +92,7 @@ func (w *writer) verifyEnds(ctx context.Context, topic *description, partition, 
 		}
 		elected = true
 	}
-	if highest := w.ends.highest(key); elected {
+	if highest := w.ends.highest(key); elected && !unmarked {
 		highest.leaderEpoch = leaderEpoch
 		w.ends.put(key, highest)
 	}
@@ -107,8 +114,13 @@ func (w *writer) isReplaced(ctx context.Context, topic *description, partition, 
 	}
 	for next, passed := at.offset, 0; passed < markerSearchBatches; passed++ {
 		later, err := r.findBatch(partition, leaderEpoch, next, at.offset)
-		if later == nil || later.ProducerID == own.ProducerID {
-			return later != nil && later.Attributes&controlBatch == 0, err
+		switch {
+		case err != nil:
+			return false, err
+		case later == nil:
+			return false, errUnmarked
+		case later.ProducerID == own.ProducerID:
+			return later.Attributes&controlBatch == 0, nil
 		}
 		next = later.FirstOffset + int64(later.LastOffsetDelta) + 1
 	}
@@ -146,13 +158,16 @@ func (r *reader) findBatch(partition, leaderEpoch int32, offset, known int64) (*
 
 func (w *writer) markLost(topic *description, partition int32) error {
 	w.ends.put(topic.endKey(partition), end{offset: lostEnd})
-	return errLostRecords(topic.name, partition)
+	return w.errLostRecords(topic.name, partition)
 }
 
-func errLostRecords(topic string, partition int32) error {
+func (w *writer) errLostRecords(topic string, partition int32) error {
+	remedy := "`fairfeed subscription seek` with --snapshot fills it again"
+	if w.ddl { // Rows that follow a lost message may remain, and no reader could take those.
+		remedy = "pause it, give it new topics, since DDL messages may be lost too, and `seek --to now --snapshot`"
+	}
 	return destination.Permanentf("partition %d of topic %s has lost records that Kafka had confirmed, as by a restore from a backup, an unclean election "+
-		"or an empty disk; if a restore is under way, `resume` the subscription after it; otherwise `fairfeed subscription seek` with --snapshot "+
-		"fills it again, and its readers must then begin anew", partition, topic)
+		"or an empty disk; if a restore is under way, `resume` the subscription after it; otherwise %s, and its readers must then begin anew", partition, topic, remedy)
 }
 
 // listEnds returns each partition's end, and fails if that has gone back. A deposed leader may give one that is too low.
@@ -217,7 +232,7 @@ func (w *writer) findEndAbove(ctx context.Context, topic *description, partition
 	if w.part.Count > 1 {
 		return end{}, w.markLost(topic, partition)
 	}
-	return end{}, errLostRecords(topic.name, partition)
+	return end{}, w.errLostRecords(topic.name, partition)
 }
 
 func askEnd(ctx context.Context, broker *kgo.Broker, topic string, partition int32) (end, error) {

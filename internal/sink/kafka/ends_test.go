@@ -389,7 +389,8 @@ func TestALossOfJustATransactionsMarkerStopsTheSink(t *testing.T) {
 	w := f.begin("", 8)
 	must(t, deliver(w, "k=1"))
 	losing.Store(true)
-	must(t, deliver(w, "k=2"))
+	w.recheckInterval = 0
+	must(t, deliver(w, "k=2"), w.Flush(nowhere))
 	w.ends.doubtLatest()                     // as an election would
 	_, err := w.proveEnds(&w.description, 1) // Its abort takes the confirmed row along.
 	sinktest.Stops(t, err, "has lost records")
@@ -408,4 +409,29 @@ func TestASeekWithASnapshotDeletesTheRowsWhoseDeletesWereLost(t *testing.T) {
 	if left := f.compacted("t", "dropped"); len(left) > 0 {
 		t.Errorf("%d rows are left", len(left))
 	}
+}
+
+func TestATransactionThatNeverGetsItsMarkerStopsAnIdleSink(t *testing.T) {
+	f := newFake(t)
+	w := f.begin("", 8)
+	must(t, deliver(w, "k=1"))
+	f.intercept(kmsg.EndTxn, kmsg.Request.ResponseKind)
+	w.recheckInterval = 0
+	must(t, deliver(w, "k=2"), w.Flush(nowhere))
+	waiting := &w.ends.byKey[w.endKey(0)][0]
+	waiting.unmarkedSince = waiting.unmarkedSince.Add(-time.Hour)
+	sinktest.Stops(t, w.Flush(nowhere), "has lost records")
+}
+
+func TestAReplayedTruncationDeletesTheRowsWhoseDeletesWereLost(t *testing.T) {
+	f, table := newFixture(t), newDefinition(5, "t")
+	w := f.openTables("t?")
+	must(t, w.list(table), w.deliver(edit(5, 1, "", "1=a")))
+	w.removeTable(5)
+	must(t, w.commit())
+	w = f.openTables("t?ddl=true")
+	if must(t, w.list(table), w.replace(table, newDefinition(6, "t"))); !slices.Contains(f.messages("t"), "DELETE t 1=a") {
+		t.Errorf("the topic has %q", f.messages("t"))
+	}
+	sinktest.Stops(t, w.errLostRecords("t", 0), "new topics")
 }

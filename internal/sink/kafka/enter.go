@@ -43,7 +43,8 @@ func (w *tableWriter) enter(ids []int64) error {
 			}
 		}
 		if !known {
-			entry = tableEntry{Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && w.unscanned.Overlaps(row.Range(id)))}
+			unscanned := w.unscanned.Overlaps(row.Range(id))
+			entry = tableEntry{Topic: t.topic, From: starts[t.topic], Unseen: new(w.mayLackRows && unscanned), Replayed: unscanned && !w.part.Skips.Any()}
 		}
 		if lowered := entry.lowerFrom(starts[t.topic]); w.tables.Enter(id, &entry.Entry) || lowered {
 			w.putTable(id, entry)

@@ -32,7 +32,7 @@ type purge struct {
 }
 
 // purge deletes the rows of some ids that are in the register, as far as b is for them. It describes their topics in any case.
-// left has the topics in which an archive may have such rows under other names.
+// left has the topics that may have such rows anywhere, as an archive does under other names.
 func (w *tableWriter) purge(ids []int64, left []string, b *bookmark, stops map[int64]error) error {
 	var names []string
 	starts := map[string][]int64{}
@@ -40,6 +40,9 @@ func (w *tableWriter) purge(ids []int64, left []string, b *bookmark, stops map[i
 		entry := w.register.tables[id]
 		if names = append(names, entry.Topic); w.eventsOnly || w.tables.Spares(id) {
 			continue
+		}
+		if entry.Replayed {
+			left = append(left, entry.Topic)
 		}
 		from := make([]int64, w.register.topics[entry.Topic].Partitions)
 		copy(from, entry.From)

@@ -80,6 +80,8 @@ type tableEntry struct {
 	Topic string `json:"topic"`
 	// From has, for each partition, an offset below which it has no row that is not deleted. One that is absent is 0.
 	From []int64 `json:"from,omitempty"`
+	// Replayed says that a stream has gone back to before the id's rows were deleted. Those lie below From, and their deletes may be lost.
+	Replayed bool `json:"replayed,omitempty"`
 	// Unseen says that readers may have rows of it from before TS, which the topic lacks. The first releases leave it nil.
 	Unseen *bool `json:"inherited,omitempty"`
 	// Skipped is set if an earlier release has passed over the deletes of some of those, so that no scan finds them.

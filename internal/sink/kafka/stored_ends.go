@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 )
@@ -46,6 +47,8 @@ type end struct {
 	offset      int64
 	batch       batchID
 	leaderEpoch int32
+	// unmarkedSince is when no marker was first found behind it, or zero. It is not stored.
+	unmarkedSince time.Time
 }
 
 // endKey is stored. A topic that is made again has other keys.
@@ -113,7 +116,7 @@ func decodeEnds(stored []byte, visit func(since, key uint64, at end)) {
 		since, count, key := uint64(r.Int64()), r.Uvarint(), uint64(0)
 		for ; count > 0 && r.Ok(); count-- {
 			key += uint64(r.Varlong())
-			if at := (end{r.Varlong(), batchID(r.Uint32()), r.Varint()}); r.Ok() {
+			if at := (end{offset: r.Varlong(), batch: batchID(r.Uint32()), leaderEpoch: r.Varint()}); r.Ok() {
 				visit(since, key, at)
 			}
 		}
