@@ -850,6 +850,7 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":        firstToolsSeed + 56391,
 		"a tool's name loses its rule":                       firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":    firstToolsSeed + 42916,
+		"a converted secret's name is taken in lost history": firstToolsSeed + 118385,
 		"a column that has gone behind a stop is left out":   firstCloseSeed + 2192,
 	} {
 		t.Run(name, func(t *testing.T) { playHistory(t, seed, make(map[string]int)) })

@@ -341,7 +341,9 @@ func (s *resolver) recall(v *version) {
 	var then view
 	if self != nil {
 		then = former.under(recorded(self), self)
-		former.pass(then, v.table, v.entry, pairingOf(self.Id == v.table.Id))
+		if former.pass(then, v.table, v.entry, pairingOf(self.Id == v.table.Id)); self.Id == v.table.Id {
+			former.pass(then, v.table, v.entry, pairing{sameID}) // Another column may since have got a converted one's name.
+		}
 		v.isTracked = len(self.Columns) > 0 || narrowsMore(self) || former.excludes(then.name)
 	}
 	switch {
