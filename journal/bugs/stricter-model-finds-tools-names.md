@@ -10,6 +10,9 @@
 | 300,056,391 | A seek listed a table in silence | A shadow table that a rule sent passed its listing to its original | It does not |
 | 300,050,424 | A listed `_cards_new` stopped the stream when it was truncated | No stream can tell that from a tool's new copy of a withheld table | The command that withholds `cards`, or ends the rule that named `_cards_new`, asks for its name |
 | 300,118,385 | A seek over lost history sent a withheld column that had been converted and renamed | Another column had got its name, and was taken for it | Over unseen DDLs, only an id proves a column |
+| 300,169,509 | A copy lacked an exchanged partition's rows | The turn scanned only if no other partition was still hidden | It scans if any is freed |
+| 300,220,465 | An answer sent, from the stop, a tool's copy of an excluded table that had been swapped in | Any shadow table's swap counted as one of the copy's table | Not if the original waits |
+| 300,248,239 | A narrowing left out a listed `_users_gho` before its truncation | No tool's name vouched for its past | It does if the table keeps that name |
 | | pt-online-schema-change's `__t_new` stopped at the swap, if `t` was only admitted | It was taken for the shadow of `_t` | It passes if both names have the same rules |
 
 **What still stops.** A listed tool's name that gets a new id, if a DDL has since narrowed its original or made it wait, or if the last release listed it. And a tool's run on a table with a name of over 59 characters, whose cut names can stand for several tables.

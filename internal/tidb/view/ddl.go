@@ -439,7 +439,7 @@ func (r *Rules) Amend(change *fairfeedv1.TableChange) {
 	}
 	before := r.At(r.ts - 1).of(change.Before)
 	earlier, later := before.leftOut(), after.leftOut()
-	shows := !before.sent || len(before.hiddenIDs()) > 0 && len(after.hiddenIDs()) == 0
+	shows := !before.sent || !within(before.hiddenIDs(), after.hiddenIDs())
 	for origin, column := range origins(change.Before, change.After, asAltered) {
 		shows = shows || earlier[strings.ToLower(origin.Name)] != "" && later[strings.ToLower(column.Name)] == ""
 	}

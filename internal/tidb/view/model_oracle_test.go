@@ -173,7 +173,7 @@ func (m *model) markAfter(former modelRules) {
 				lender := m.findLife(m.now()-1, v.life)
 				at := place{table: lender.fullName(), column: column, tenant: tenant}
 				stoodIn := m.swappedInTS[t.life] == m.now() && !slices.Contains(m.spec.Tables, "!"+at.table)
-				if at.table != t.fullName() && !m.grantedLives[lender.life] && !stoodIn {
+				if at.table != t.fullName() && !m.grantedLives[lender.life] && !stoodIn && (what == "exchange" || m.spec.needsList()) {
 					v.lender, v.leftTS = at, m.now()
 				}
 				kinds := m.spec.withholds(at)
@@ -283,7 +283,7 @@ func (m *model) markPast(former modelRules) {
 					later := place{table: now.fullName(), column: last, tenant: tenant}
 					isSecret = len(newly(later)) > 0
 					if own := m.findLife(m.now(), t.life); isSecret && own != nil && own != now && own.has(value) && !m.rules.Sends(own.Table) { // It is a leftover.
-						later.rule, later.since = newly(later)[0], m.now()
+						later.rule, later.since, later.copiedTo = newly(later)[0], m.now(), own.fullName()
 						m.values[value].places = append(m.values[value].places, later)
 					}
 				}
@@ -464,7 +464,7 @@ func (m *model) isOrdinary(ts uint64) bool {
 
 // checkStop fails if a stream stops for no reason.
 func (m *model) checkStop(ts uint64, stop error) {
-	changes, isPlain := m.states[ts].step.Changes, len(m.statusAt(ts-1).Inherited) == 0
+	changes, isPlain := m.states[ts].step.Changes, len(m.statusAt(ts-1).Inherited)+len(m.statusAt(ts).Inherited) == 0
 	leaves, hasRules := false, strings.Contains(fmt.Sprint(m.spec.Columns), "!t*") // That leaves out tenant too.
 	for _, c := range changes {
 		for _, table := range []*fairfeedv1.Table{c.Before, c.After} {

@@ -850,6 +850,10 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":        firstToolsSeed + 56391,
 		"a tool's name loses its rule":                       firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":    firstToolsSeed + 42916,
+		"one of two hidden partitions is freed":              firstToolsSeed + 169509,
+		"a tool copies an excluded table behind a stop":      firstToolsSeed + 220465,
+		"a listed tool's name gets another id":               firstToolsSeed + 248239,
+		"a gone table is recovered out of reach":             firstToolsSeed + 160045,
 		"a converted secret's name is taken in lost history": firstToolsSeed + 118385,
 		"a column that has gone behind a stop is left out":   firstCloseSeed + 2192,
 	} {

@@ -377,7 +377,7 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 		p.hiddenIDs = slices.Concat(p.hiddenIDs, added)
 		lack(someRows + spell(named.name))
 	}
-	isVouched := f.heir.table != nil && !isTools && (!s.isBlind || f.keepsRows) ||
+	isVouched := f.heir.table != nil && (!isTools || f.heir.name == named.name) && (!s.isBlind || f.keepsRows) ||
 		named.verdict().table == tableAllowed && (!s.isBlind || p.since >= s.trustedTS && v.guessed.GetWaits() == "")
 	if v.until != 0 && (narrows || s.isBlind) && (!isVouched || s.copies.hasGone(s.rules, s.rules.held(v.table, &p), f.heir.table)) {
 		p.table = tableUnseen

@@ -60,7 +60,9 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 		v.stop.lenders = union(v.stop.lenders, []tableName{m.before.shadowOf})
 	}
 	// A table that is known to have been withheld counts from the command, wherever it has come.
-	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || m.before.shadowOf == m.byName.name) && m.before.entry.GetWaits() == ""
+	original := s.named[m.byName.name]
+	standsIn := m.before.shadowOf == m.byName.name && (original == nil || original.entry.GetWaits() == "")
+	replaces := (m.holder.sent && !s.Former.excludes(m.before.name) || standsIn) && m.before.entry.GetWaits() == ""
 	replaces = replaces && (m.before.verdict().table == tableAllowed || !s.withholdsAnew(v.previous, m.byName.name))
 	isRecovered := m.before.table == nil && m.byName.sent && s.Former.list.byName[m.byName.name].GetId() == v.table.Id
 	isRenamedOut := m.before.sent && v.lost != "" && s.Former.under(v.table, v.entry).verdict().table != tableAllowed

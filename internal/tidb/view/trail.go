@@ -65,5 +65,5 @@ func (r *Rules) Reach() (prefixes []string, ids []int64) {
 		prefixes = append(prefixes, filter.Keys(splitName(name))[0])
 	}
 	ids = slices.AppendSeq(slices.Collect(maps.Keys(r.list.byID)), maps.Keys(r.list.verdicts))
-	return prefixes, slices.AppendSeq(ids, maps.Keys(r.list.past))
+	return prefixes, slices.AppendSeq(slices.AppendSeq(ids, maps.Keys(r.list.past)), maps.Keys(r.list.gone))
 }
