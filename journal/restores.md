@@ -31,7 +31,7 @@ None of those was built.
 
 **A wrong guess** was that the settings' own times would do. A `resume` sets the URI again as it is, and an export has one time for all settings. So a `resume` or a pause of a held subscription would have made the backup's URI the latest. Terms have a time of their own, which moves only when they change.
 
-A move goes back too, and an independent test of clients' records took that for a broken promise, since the manual had not said so. The position and the receipts in a backup are those of its own destination, which is filled again and is then right. The later one's watermark stops. Refusing such an import was weighed again, and would block a whole recovery for what one `update` mends. So only the manual was corrected.
+A move goes back too, but [only with `--claim`](bugs/import-takes-a-move-back.md).
 
 A pause still goes back with etcd, since it must work without the ledger.
 

@@ -88,7 +88,7 @@ One that had a change or a seek after the export sends its rows again. One that 
 		Example: "  fairfeed subscription import backup.json",
 		Args:    takes(0, "the FILE to import"),
 	}
-	claim := cmd.Flags().Bool("claim", false, "take the subscriptions even from a cluster that is running, or their names from other subscriptions there, or with rules that a change has narrowed since")
+	claim := cmd.Flags().Bool("claim", false, "take the subscriptions even from a cluster that is running, or their names from other subscriptions there, or undo a later narrowing or move")
 	cmd.Flags().Bool("current", false, "")
 	_ = cmd.Flags().MarkDeprecated("current", "since the cluster now knows whether an export is") // The flag exists.
 	gone := cmd.Flags().Bool("old-cluster-gone", false, "the cluster that was exported will never run again, so release its GC hold even if it has other subscriptions")

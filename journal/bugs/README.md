@@ -325,6 +325,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Exports, imports and etcd
 
+- [An import took a sink back to a destination that it had left](import-takes-a-move-back.md)
 - [A subscription could start before a loss from before the upgrade](upgrade-forgets-a-judged-loss.md)
 - [A dry run passed a start before a loss that nobody had judged](dry-run-judges-no-loss.md)
 - [A URI that an old puller set in an upgrade went back with an import](old-pullers-update-goes-back.md)

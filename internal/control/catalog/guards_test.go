@@ -104,9 +104,14 @@ func TestAnExportFromBeforeAMoveKeepsItsOwnDestinationsLastURI(t *testing.T) {
 	export := must(w.Export(w.ctx))
 	w.setSink(topicURI + "?skip=drop")
 	must(w.MoveSink(w.ctx, w.Cached("orders"), Move{URI: "kafka://broker/other", Place: "other"}, true, true, admission.Census{}))
-	if uri, _ := w.reimport(export).Sink(); uri != topicURI+"?skip=drop" {
+	check(t, w.Delete(w.ctx, "orders"))
+	_, err := w.Import(w.ctx, export, noCensus)
+	wantError(t, err, codes.FailedPrecondition, "former destination")
+	export.Claim = true
+	if uri, _ := must(w.Import(w.ctx, export, noCensus))[0].Sink(); uri != topicURI+"?skip=drop" {
 		t.Errorf("it goes on at %s", uri)
 	}
+	w.reimport(must(w.Export(w.ctx))) // That is the latest word.
 }
 
 func TestOnlyACommandHoldsASubscriptionAfterARestore(t *testing.T) {

@@ -109,7 +109,7 @@ func (c *Catalog) review(ctx context.Context, all []*restoring, force bool) erro
 	for i, answer := range answers {
 		all[i].acceptance.permit, all[i].refusal = answer.Permit, answer.Refusal
 		if all[i].Recall(answer.History, safepoint); !force {
-			all[i].refusal = cmp.Or(answer.Refusal, all[i].CheckWithheld(answer.History.Claim))
+			all[i].refusal = cmp.Or(answer.Refusal, all[i].CheckUndoes(answer.History.Claim))
 		}
 	}
 	return err

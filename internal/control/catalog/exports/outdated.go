@@ -68,13 +68,18 @@ func (in *Import) Recall(known command.History, safepoint uint64) {
 	}
 }
 
-// CheckWithheld refuses an export whose rules would send what a later change has withheld.
-func (in *Import) CheckWithheld(claim *catalogv1.Claim) error {
-	if in.IsMend || claim.GetSubscriptionId() != in.head.Id || claim.WithheldEpoch <= in.Exported.Epoch {
-		return nil
+// CheckUndoes refuses an export that would undo what no later command can make good: a narrowing, or a move of its sink.
+func (in *Import) CheckUndoes(claim *catalogv1.Claim) error {
+	const remedy = "import a later export, or remove this entry and create it again, or give --claim to go back"
+	switch name, epoch := in.Exported.Name, in.Exported.Epoch; {
+	case in.IsMend || claim.GetSubscriptionId() != in.head.Id:
+	case claim.WithheldEpoch > epoch:
+		return fail.Refused("a change of subscription %q at %s has withheld data that this export would send again; %s", name, fail.DescribeTS(claim.WithheldEpoch), remedy)
+	case epoch != 0 && subscription.HasMovedSince(in.head, epoch, claim):
+		return fail.Refused("the sink of subscription %q has moved at %s, and this export would take it back to its former destination; %s",
+			name, fail.DescribeTS(claim.Terms[0].SinceTs), remedy)
 	}
-	return fail.Refused("a change of subscription %q at %s has withheld data that this export would send again; import a later export, "+
-		"or remove this entry and create it again, or give --claim to go back to the export's rules", in.Exported.Name, fail.DescribeTS(claim.WithheldEpoch))
+	return nil
 }
 
 // rewind is for one that takes only changes. A later replay has put old changes over newer ones,

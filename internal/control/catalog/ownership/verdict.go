@@ -277,6 +277,9 @@ func (o *Owner) judge(sub *subscription.Subscription, batch *writeBatch) judgeme
 	default:
 		j.verdict, j.reason = Suspended, o.whyNotOurs(claim)
 	}
+	if j.verdict == Suspended && j.reason != "" && subscription.HasMovedSince(head, sub.Epoch, claim.Claim) {
+		j.reason += ", and its sink has moved since, so a claim would take it back to the destination that it has here"
+	}
 	return j
 }
 
