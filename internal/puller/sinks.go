@@ -149,7 +149,7 @@ func (c sinkCatalog) Scope(s sink.Sink, part int, session uint64) (destination.S
 	return destination.Scope{
 		Territory: sub.Parts[part].Territory, Followed: sub.Ranges, Skipped: sub.SkippedRows(), Epoch: sub.Epoch,
 		UnseenRemedy:  c.Catalog.Standing(sub).UnseenRemedy(),
-		WithholdsRows: sub.Rules().WithholdRows(),
+		WithholdsRows: sub.Rules().WithholdRows(), Withholds: sub.Rules().Narrow(),
 	}, nil
 }
 

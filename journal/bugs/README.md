@@ -533,6 +533,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [Setting a Kafka archive's rows aside repeated withheld values in the live topic](rotation-repeats-withheld-values.md)
 - [A replay from before wider rules replaced values that only a Kafka archive had](replay-erases-widened-records.md)
 - [A Kafka archive's DDL messages failed on the rows that it had kept](archive-messages-fail-at-kept-rows.md)
 - [A sink's check had 8 s, whatever `--timeout` said](check-ignores-timeout.md)

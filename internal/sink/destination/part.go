@@ -103,8 +103,8 @@ type Scope struct {
 	Followed, Others keys.Set
 	// Skipped says that the subscription was asked to do without some rows or changes, and has had no full snapshot since.
 	Skipped bool
-	// WithholdsRows says that rules leave out some rows.
-	WithholdsRows bool
+	// WithholdsRows says that rules leave out some rows, and Withholds that they may leave out anything.
+	WithholdsRows, Withholds bool
 	Start
 	// UnseenRemedy is set if the readers may hold rows that the destination has never had, and says what the operator can do.
 	UnseenRemedy string

@@ -106,7 +106,8 @@ func (w *tableWriter) provideAside(t *table, id int64) (_ *aside, err error) {
 		a.to.Name = fmt.Sprint(first, "_", n)
 	}
 	name := w.dispatcherOf(a.from).topicOf(a.to)
-	if name == t.topic && w.registry != nil { // With Avro a topic takes one table.
+	// With Avro a topic takes one table. And the readers of a live topic must not get values again that have since been withheld.
+	if name == t.topic && (w.registry != nil || w.part.Scope().Withholds) {
 		name = dispatcher{topic: name + ".{table}"}.topicOf(a.to)
 	}
 	topics := w.topicsNamed([]string{name})

@@ -125,3 +125,14 @@ func TestAfterLostHistoryAnyOtherTableMayHaveTakenAName(t *testing.T) {
 	must(t, w.Define(destination.Schema{TS: 9, Lead: true, Listed: []*fairfeedv1.Table{newDefinition(6, "t")}, Unseen: true}))
 	f.expectMessages("t_archived_5", "INSERT t_archived_5 1=a")
 }
+
+func TestALiveTopicGetsNoValueAgainThatMayHaveBeenWithheld(t *testing.T) {
+	f := newFixture(t)
+	w := f.openTables("all?", asArchive, func(part *destination.Part) {
+		part.Scope = func() destination.Scope { return destination.Scope{Withholds: true} }
+	})
+	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=ssn")))
+	must(t, w.replace(newDefinition(5, "t"), newDefinition(5, "old")), w.replace(nil, newDefinition(6, "t")))
+	f.expectMessages("all", "INSERT t 1=ssn", "DELETE t 1=")
+	f.expectMessages("all.t_archived_5", "INSERT t_archived_5 1=ssn")
+}

@@ -194,6 +194,9 @@ func (p *purge) deleteAt(offsets []int64) (failure error) {
 // mayBeWithheld reports whether a row may have values that the subscription no longer sends, and that its delete must not repeat.
 // Such rows go at once, except from the topics of an archive or of events, or if their deletes were lost.
 func (p *purge) mayBeWithheld(storeKey []byte) bool {
+	if p.aside != nil { // Readers need the values of a row that has no key.
+		return p.part.Scope().Withholds
+	}
 	return p.part.Scope().Narrowed.Contains(string(storeKey)) || p.part.Skips.Any() || p.only != nil || p.register.topics[p.reader.topic.name].EventsBy != 0
 }
 
@@ -205,7 +208,7 @@ func (p *purge) deleteRowOf(last *kgo.Record, partition int32) error {
 	}
 	ts := max(p.For.BeforeTS, 1) - 1
 	written := last.Value
-	if p.aside == nil && p.mayBeWithheld(h.keyBytes) {
+	if p.mayBeWithheld(h.keyBytes) {
 		written = p.protocol.OnlyKey(last.Key, written)
 	}
 	value, ok := p.protocol.AppendDeleteOf(p.records.room(len(written)), written, max(ts, h.version.CommitTS), p.records.now.UnixMilli())
