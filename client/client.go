@@ -17,11 +17,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -58,8 +58,11 @@ type Client struct {
 	options []grpc.DialOption
 
 	layoutCalls singleflight.Group
-	// layoutPolls lets one narrowed stream ask for all.
-	layoutPolls *rate.Limiter
+	// roaming counts the streams that may turn to any puller. legsAreRead says that one has lately had a checkpoint from its legs.
+	roaming     atomic.Int64
+	legsAreRead atomic.Bool
+	stopFinding context.CancelFunc
+	finding     sync.WaitGroup
 	// opening outlasts a call, since a gateway's consumers come back for another.
 	opening wait.Patience
 	// left has the pullers that fell silent while they merged a stream, and probeRestMS is from the last plan.
@@ -88,11 +91,14 @@ func New(config Config) (*Client, error) {
 func newClient(pullers *roster, options []grpc.DialOption) *Client {
 	conn := &anyPuller{peers.New(options...), pullers}
 	api := fairfeedv1.NewFairfeedClient(conn)
-	return &Client{
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{
 		FairfeedClient: api, puller: pullerv1.NewPullerClient(conn), conn: conn, options: options,
 		leases: newLeaseHolder(conn, peers.New(options...)), acks: newAckQueue(api),
-		gatewaySilence: gatewaySilence, opening: wait.Patience{Least: callTimeout, Most: maxPatience}, layoutPolls: rate.NewLimiter(rate.Every(layoutInterval), 1),
+		gatewaySilence: gatewaySilence, opening: wait.Patience{Least: callTimeout, Most: maxPatience}, stopFinding: stop,
 	}
+	c.finding.Go(func() { c.keepFindingPullers(ctx) })
+	return c
 }
 
 // Cluster returns the opaque name of the cluster that the client stays with, or "" until one has answered.
@@ -100,6 +106,8 @@ func (c *Client) Cluster() string { return string(c.conn.pin.ID()) }
 
 // Close ends the client's connections. Close its streams first.
 func (c *Client) Close() error {
+	c.stopFinding()
+	c.finding.Wait()
 	c.leases.close()
 	c.conn.pool.Close()
 	return nil

@@ -34,6 +34,9 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 			if event.Kind == Opened && event.Edition == plan.Reader.Edition && event.TS < plan.ReplanTs { // A puller that merges takes later plans itself.
 				event.replanTS = plan.ReplanTs
 			}
+			if event.Kind == Checkpoint && !plan.Narrowed && !options.Gateway {
+				c.legsAreRead.Store(true)
+			}
 			return s.push(ctx, event)
 		},
 	}
@@ -51,6 +54,7 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 	if options.Gateway {
 		return pipeline.Relayed(ctx, s.request, out, c.readGateway)
 	}
+	defer c.needPullers()()
 	for {
 		plan.Layout = c.conn.learn(plan.Layout)
 		err := source.Run(ctx, s.request, plan, out)
@@ -68,7 +72,7 @@ func (c *Client) read(ctx context.Context, plan *pullerv1.Plan, options Options,
 // source lacks only Open.
 func (c *Client) source(name string, memory *budget.Bytes) pipeline.Source {
 	cluster := directCluster{merge.Remote{Pool: c.conn.pool}, c, name}
-	return pipeline.Source{Merge: merge.Config{Cluster: cluster, Zone: c.conn.zone, Memory: memory}, ThroughPuller: c.readNarrowed}
+	return pipeline.Source{Merge: merge.Config{Cluster: cluster, Zone: c.conn.zone, Memory: memory}, ThroughPuller: c.readGateway}
 }
 
 // directCluster reads from each puller itself, and asks any of them for the layout.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,38 +15,12 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/health"
 	"github.com/fairfeed/fairfeed/internal/base/peers"
 	"github.com/fairfeed/fairfeed/internal/base/protocol"
-	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/merge"
 	"github.com/fairfeed/fairfeed/internal/pipeline"
 )
 
 // gatewaySilence is several missed heartbeats.
 const gatewaySilence = 4 * time.Second
-
-// layoutInterval is shorter than it takes to add a puller and stop another.
-const layoutInterval = 2 * time.Second
-
-// readNarrowed is readGateway for a consumer that can reach any puller. It has no legs to tell it of new ones, so it asks.
-func (c *Client) readNarrowed(ctx context.Context, request *fairfeedv1.SubscribeRequest, out pipeline.Output) error {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	asking.Go(func() {
-		for wait.Sleep(ctx, layoutInterval) {
-			if c.layoutPolls.Allow() {
-				c.tryToFindPullers(ctx)
-			}
-		}
-	})
-	return c.readGateway(ctx, request, out)
-}
-
-func (c *Client) tryToFindPullers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, c.opening.Limit())
-	defer cancel()
-	_ = c.FindPullers(ctx) // The stream's heartbeats say if no puller answers.
-}
 
 // readGateway reads through one puller at a time, and resumes from the last checkpoint at the next.
 func (c *Client) readGateway(ctx context.Context, request *fairfeedv1.SubscribeRequest, out pipeline.Output) error {

@@ -44,7 +44,8 @@ type fakeCluster struct {
 	acked      []string
 	subscribes []*fairfeedv1.SubscribeRequest
 	tokens     []string
-	reading    int
+	// reading counts the open legs, and sent their changes.
+	reading, sent int
 	// narrowed has the pullers merge. subscribeErr ends every call of Subscribe.
 	narrowed     bool
 	subscribeErr error
@@ -175,6 +176,7 @@ func (c *fakeCluster) each(from uint64, send func(ts uint64) error) (err error) 
 	defer c.locked(func() { c.reading-- })
 	for ts := from + 1; err == nil; ts++ {
 		err = send(ts)
+		c.locked(func() { c.sent++ })
 	}
 	return err
 }

@@ -33,15 +33,6 @@ func (c *Client) With(option grpc.DialOption) *Client {
 	return newClient(c.conn.roster, append(slices.Clip(c.options), option))
 }
 
-// FindPullers asks any puller where the others are, as a stream does by itself.
-func (c *Client) FindPullers(ctx context.Context) error {
-	layout, err := c.puller.GetLayout(ctx, new(pullerv1.GetLayoutRequest))
-	if err == nil && (layout.Version == 0 || layout.Version > c.conn.latestLayout().Version) {
-		c.conn.learn(layout)
-	}
-	return err
-}
-
 // Relay answers another program's Subscribe call as a puller would, and is what `fairfeed gateway` runs.
 // It merges the legs, and holds that program's lease. Nothing is buffered, so a slow send slows the legs.
 // Relay returns when ctx ends or the stream does. The lease may outlast it by a few seconds.
@@ -49,6 +40,7 @@ func (c *Client) Relay(
 	ctx context.Context, request *fairfeedv1.SubscribeRequest, memory *budget.Bytes, sorting pipeline.Sorting, send func(*fairfeedv1.SubscribeResponse) error,
 ) error {
 	request.Protocol = version.Protocol
+	defer c.needPullers()()
 	plan, err := pipeline.AwaitPlan(ctx, request, c.openRelayed, send)
 	if err != nil {
 		return err

@@ -125,6 +125,9 @@ func (c *Client) subscribe(ctx context.Context, name string, options Options) (*
 		Name: name, Part: options.Part, Position: options.Position, LastWatermark: options.LastWatermark, Peek: options.Peek,
 		OrderByTable: options.OrderByTable, AnyPart: options.AnyPart, UnlessConnected: options.UnlessConnected, Session: options.Session, Protocol: version.Protocol,
 	}
+	if !options.Gateway {
+		defer c.needPullers()()
+	}
 	plan, err := pipeline.AwaitPlan(ctx, request, c.open, func(*fairfeedv1.SubscribeResponse) error { return nil })
 	if err != nil {
 		return nil, err

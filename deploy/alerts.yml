@@ -30,7 +30,8 @@ groups:
             unless ignoring (state) fairfeed_subscription_state{state=~"paused|failed|held"}
             unless fairfeed_sink_lag_seconds unless on (job) fairfeed_etcd_failing == 1
             unless (fairfeed_scan_rolling == 0 unless (
-              (resets(fairfeed_connected_consumers[15m]) > 1 or resets(fairfeed_consumer_delay_seconds[15m]) > 1 and max_over_time(fairfeed_consumer_delay_seconds[15m]) > 10)
+              (changes(fairfeed_consumer_session[15m]) > 2 or resets(fairfeed_connected_consumers[15m]) > 1
+                or resets(fairfeed_consumer_delay_seconds[15m]) > 1 and max_over_time(fairfeed_consumer_delay_seconds[15m]) > 10)
               unless delta(fairfeed_scan_done_ratio[5m]) > 0
             ))
           ) > 120

@@ -36,7 +36,6 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 - A repair whose shard has no leader that answers keeps its other keys from being attached. The read itself ends after 15 s and follows a new leader, and the leg's watermark waits for that shard anyway, so only rows above it are late.
 - Seen once, at a load of about 300 on 32 cores: `narrow-return.yaml` was live at 329 s, where 240 is allowed.
 - A sink that must read previous values from the store waits for each group's round trips in turn. With 400 ms added to each, a test of 8 s took 43 s, and on a starved machine such a sink fell two minutes behind.
-- While memory stays short, a rolling snapshot whose every send blocks for over a second gets no rows.
 - With over eight held ranges in a slice, stamps are coarser, so a watermark may wait for another subscription's transaction.
 - Two full pullers that relay for each other can wait on each other until the eviction after 1 s.
 - Seen once: a puller that was cut off from its peers gave plain streams 13 to 17 s of lag.
@@ -53,14 +52,11 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Consumers and gateways
 
-- A plain consumer that waits for its turn is not told that it has been displaced.
 - Seen once: `describe` gave the old generation just after a seek.
 - If `consume` cannot overwrite a torn line, the write fails, and a row that was glued to it stays so. That row comes again.
-- After one puller restarts, a hung consumer shows in its lag, and is not called stalled.
 - Behind a slow proxy with deep buffers, a plain gRPC consumer may be dropped by the puller's keepalive.
 - Seen once: six calls of `Ack` timed out together.
 - Seen once: a waiting stream got `ABORTED` 47 s after a seek.
-- Seen once: with a frozen puller, a gateway's `UNAVAILABLE` took 13 s, where the manual says 10.
 - Seen: 10 to 30 Go consumers on slow links catch up at about 70 MB/s, or at under 3.
 - Reconnecting with only a session writes to etcd, which may be full.
 
@@ -121,11 +117,8 @@ Stalls and tests:
 
 - Seen once, among 1,560 DDLs of a table of 900 columns: a puller of 128 MiB reached 133.
 - Seen in history seed 10002: a status blamed a subscription's rate limit while its stream waited for a full puller. For legs that are refused it says only that the stream has yet to reach some pullers, though heartbeats name the memory.
-- `list` and the metrics can [miss an import](bugs/wait-returns-during-restore.md#after-a-restart) for a moment after a puller's start.
-- A convoy's leader waits for a follower with no deadline, in `isFollowed`. No stall could be made of it.
-- Sorters share memory and disk with no fairness.
 - Seen once: in `scan-stalls-quiet-shards.yaml` the plain stream [fell 14 s behind](bugs/pullers-fail-in-scan.md#a-run-that-failed-beside-the-fix), beginning before the scan.
-- **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, so the cause is unknown.
+- **Seen once:** a `consume --until now` of a subscription with `--where` had not ended after 90 s, on `a3d55bde` and a busy machine. No log was kept. The same steps have since passed 285 runs on busy cores, each on a new cluster, and 48 with DDLs, so the cause is unknown.
 - Seen: each DDL that needs a scan cost about 1 s of a catch-up, so 40 took 46 s and not 6. With rows of 3 MB and a disk of 64 MiB, one stream was still catching up 100 s after the faults.
 - With a change of rules pending, a stream waits for the definitions before `Opened`, with no heartbeat. The released API promises that `Opened` comes first, so none was added. A retry now goes on where the last try was.
 - Seen once, at a load of 200: the SQL front could not commit for two minutes at its start, with an empty error, which is how its client reports a timeout at PD.
@@ -177,6 +170,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 - A live backup that spans two folders of markers, and a bucket that is restored or replicated out of order.
 - PgBouncer, and managed PostgreSQL servers, which may withhold `pg_control_system()`.
 - The unit under systemd itself.
+- Iceberg's compaction for hours, or on a distant bucket.
 - The history check lets a peek open in any later import's edition, without asking that the import was outdated or had begun.
 - In the history check, a former owner of a sink that wakes after its destination was restored.
 
@@ -184,7 +178,7 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 
 - Seen once: creating a table's topic again restarted a Kafka sink with `UNKNOWN_TOPIC_OR_PARTITION`.
 - Seen: pullers of 128 MiB peaked at 172 with rows of up to 1 MiB.
-- By reading: once its disk is full, the sorter sorts 48 MiB again for each message. And `memory.Reset` ends the other streams of its connection.
+- By reading: `memory.Reset` ends the other streams of its connection.
 - Not tried: Kafka's ends across an export and an import, Iceberg's faults at a REST catalog since its fixes, OpenSearch of several nodes, and unclean elections.
 
 ## From the tests of logs that follow slices, and of archives' moves

@@ -300,7 +300,11 @@ func addStep[Request proto.Message, Option any](
 	sub, err := call(a.invocation, method, request)
 	*preview, p.destination = false, sub.GetEffects().GetDestination()
 	if sub.GetEffects().GetMoves() {
-		p.note("Moves:", "to another destination, which starts at the position")
+		how := ", which starts at the position"
+		if sub.GetEffects().GetLoaded().GetCount() > 0 {
+			how = ", which gets a snapshot"
+		}
+		p.note("Moves:", "to another destination"+how)
 	}
 	if sub.GetEffects().GetEmpties() {
 		p.note("Emptied:", "its topics, which get a delete of each row that they have had")

@@ -2,6 +2,10 @@ package puller
 
 import (
 	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
@@ -10,14 +14,18 @@ import (
 
 // runFeed first learns which shards are old, so that the feed takes no rebuilt one for the shard that it replaced.
 func (p *Puller) runFeed(ctx context.Context) {
-	for {
-		lastID, err := p.catalog.LastOldShard(ctx)
-		if err == nil || !wait.Sleep(ctx, connectRetryDelay) {
-			p.feed.SetOldShards(lastID)
-			break
-		}
-	}
+	p.feed.SetOldShards(awaitLastOldShard(ctx, p.catalog.LastOldShard, p.config.Logger))
 	p.feed.Run(ctx)
+}
+
+func awaitLastOldShard(ctx context.Context, ask func(context.Context) (uint64, error), logger *slog.Logger) uint64 {
+	for warnings := (&rate.Sometimes{Interval: 10 * time.Second}); ; {
+		lastID, err := ask(ctx)
+		if err == nil || !wait.Sleep(ctx, connectRetryDelay) {
+			return lastID
+		}
+		warnings.Do(func() { logger.Warn("following no shard until PD and etcd give the last shard's id", "error", err) })
+	}
 }
 
 // failLost fails the subscriptions of keys that the store has lost.

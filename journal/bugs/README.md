@@ -23,6 +23,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A brief lag on nearly full links](brief-lag-on-tight-links.md)
 - [If a puller dies while the others cannot reach placement, its streams wait for placement](heirs-wait-for-placement.md)
 - [An open transaction holds its shards' watermark for as long as it lasts](open-transaction-holds-watermark.md)
+- [A silent rollback held a watermark without end](silent-rollback-holds-watermark.md) (partly fixed)
 - [Keys that begin with `r` and are written without pause lag with the size of their shard](busy-r-keys-lag-with-shard-size.md)
 - [A heavy stream that the puller merges is the first to fall behind](merged-stream-starves-first.md)
 - [When the feed itself does not fit, quiet subscriptions lag unless they are `high`](full-feed-delays-every-priority.md) (partly fixed)
@@ -63,6 +64,10 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 
+### Statuses
+
+- [A status can miss a cause, or name its neighbour](statuses-miss-a-cause.md)
+
 ## Fixed
 
 ### Following the store
@@ -72,7 +77,6 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A stale page from a new leader could miss a commit](stale-page-from-a-leader-misses-commits.md)
 - [A shard that was lost before its split was recorded went unnoticed](shard-lost-before-it-is-recorded.md)
 - [A table's shard that was lost while no puller ran went unnoticed](restart-forgets-split-tables.md)
-- [A silent rollback held a watermark without end](silent-rollback-holds-watermark.md)
 - [A quiet node seemed lost, and its slow pages never ended](quiet-node-seems-lost.md)
 - [A reader that paused for seconds lost its feed](paused-reader-loses-its-feed.md)
 - [Releases of TiKV whose feed can crash them were followed](crashing-releases-were-followed.md)
@@ -178,6 +182,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [A stream that filled the shared disk could make a small one fail](full-disk-fails-the-smaller-sorter.md)
 - [A `high` shard's recovery waited for as long as a burst on others](high-recovery-waits-behind-a-full-feed.md)
 - [A change to or from `high` stalled every reader of those shards, or did nothing](high-subscription-stalls-all-others.md)
 - [A replay waited for hours behind another's snapshot](replay-starves-behind-snapshot.md)
@@ -461,6 +466,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
+- [A plain consumer that waited for its turn was not told of a takeover](waiting-consumer-is-not-told-of-takeover.md)
+- [A Go client whose consumer had paused never learned of new pullers](paused-client-misses-new-pullers.md)
 - [A Python program that rolled back at `opened` lost rows at a change](python-reopen-skips-unacked.md)
 - [A stream fails for good if its puller's disk loses the changes that it holds](unreadable-held-changes-end-a-stream.md)
 - [A `Rewind` of very many ranges is too large for a client](rewind-outgrows-an-event.md)
@@ -893,6 +900,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Statuses and alerts
 
+- [A puller that could get no id from PD followed nothing, and said nothing](feed-waits-for-an-id-in-silence.md)
 - [A paused sink's status named no runner while the part still wrote](paused-sink-still-writes.md)
 - [A consumer that hung behind a proxy seemed not to be connected](proxied-consumer-seems-absent.md)
 - [Under overload, a status can name the wrong cause, or be missing](false-statuses-under-overload.md)

@@ -18,6 +18,9 @@ The others cannot count from the death in its place: an entry that etcd has rene
 **Fixed for sinks,** which paid for the minute and gained nothing by it, since no sink runs without etcd. A puller now grants a sink no lease after 5 s without etcd, and its entry says so.
 A sink's successor therefore waits 10 s for a silent puller that nobody vouches for. It still waits the minute if that puller may have served the subscription to a consumer, or is of `f4bab5e9`.
 
+**A dead puller's sinks** went on after 11.2, 11.4 and 11.0 s, in three kills among three pullers on busy cores. That is 5 s for its entry to lapse, and 5 s for any lease that it gave. [With no witness](../sinks-follow-health.md#moves-beside-dead-pullers) it is 15 s, and a second move begins the wait again.
+The two waits cannot overlap: the second counts from the takeover, and only the first allows one. Shorter ones would stop sinks at [a slow etcd](../slow-etcd.md) sooner, which already keeps consumers out for 19 s at 1.3 s a sync, and stops sinks at 2 s.
+
 **Open** for consumers. Each of the first three waits can be removed, but only by making another worse. These were worked through on paper, and not built:
 
 | Idea | Why not |

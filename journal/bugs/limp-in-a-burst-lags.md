@@ -8,4 +8,6 @@
 
 **Partly fixed.** [A limp no longer costs a puller and the second copies for minutes](short-limp-costs-minutes.md).
 
+**Open too.** In `extremes/million-changes.yaml` the newcomer was not live by the end in [one of the last two runs](../../docs/performance.md#the-extremes).
+
 **Scenario.** `scenarios/extremes/churn-in-a-burst.yaml`, with seed 88009.

@@ -8,4 +8,6 @@
 
 **Fix.** [The preview is the command, run dry](../plans.md). It reports a move, the rows that the new generation owes, and the tables that a topic of events gets again. It no longer lists under `Deleted` what an archive or a topic of events keeps, nor under `Loaded` a table that waits.
 
+A move was still said to start at the position, beside the tables that it loads. It now says that the destination gets a snapshot.
+
 **Tests.** `tables.TestAPlanIsWhatThenHappens` and `TestAPlanLoadsNoTableThatWaits`.

@@ -19,4 +19,7 @@ If the key is locked again at once, the node moves on but the puller kept the fi
 
 A node polls at most 64 shards at once for this reason, and then one more each second. When all of its rounds stand still for another cause, scans find no locks either.
 
+**Open** beside another client of the feed, such as TiCDC. Each return waits 3 s and a round to find the same lock again. It could leave at the first round that names the old timestamp, but a shard keeps only its highest one, which the polls have raised. That was not built.
+`feed.TestAShardThatReturnsToItsStaleLockLeavesAtOnce` is expected to fail.
+
 **Tests.** `TestASilentRollbackHoldsNoWatermarkThatHasASecondCopy`, `feed.TestAShardThatIsHeldByNoLockIsPolledForLongerEachTime` and `feed.TestALockThatItsNodeHasPassedIsForgotten`.

@@ -227,6 +227,9 @@ func TestAPlanIsWhatThenHappens(t *testing.T) {
 			if former, existed := applied[name]; (existed && former.place != f.place) != (plan.named("Moves:") != nil) {
 				t.Errorf("%s went from %q to %q, after the plan %v", name, former.place, f.place, plan)
 			}
+			if plan.named("Loaded:") != nil && strings.Contains(fmt.Sprint(plan.named("Moves:")), "position") {
+				t.Errorf("%s is said both to be loaded and to start at its position: %v", name, plan)
+			}
 			rows[f.place], deletes[f.place] = nowRows, nowDeletes
 		}
 		if again, refusal := d.apply("--dry-run"); len(again) > 0 || refusal != "" {

@@ -1,11 +1,14 @@
 package feed
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
+	"github.com/fairfeed/fairfeed/internal/capture/locks"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -62,6 +65,25 @@ func TestAShardThatIsHeldByNoLockIsPolledForLongerEachTime(t *testing.T) {
 				r.t.Errorf("it was polled for %v, want %v", polled, stay)
 			}
 		}
+	})
+}
+
+// Another client keeps the shard registered, so its node still counts the lock when the puller returns.
+func TestAShardThatReturnsToItsStaleLockLeavesAtOnce(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left, right)
+		r.store, r.life = &polledStore{Store: r.store, lockTS: never}, r.t.Context()
+		startTS := r.Now()
+		r.send(left, prewrite("b", "1", startTS))
+		r.holdAt(startTS)
+		r.requests(1)
+		r.pollUntilRegistered()
+		r.holdAt(startTS)
+		var wrong error
+		if lag := tso.Sub(r.Now(), r.table.At(left.Range.Start).checkpoint()); lag >= locks.Lifetime {
+			wrong = fmt.Errorf("it fell %v behind again", lag)
+		}
+		testtool.KnownIssue(r.t, "silent-rollback-holds-watermark", wrong)
 	})
 }
 

@@ -1,7 +1,9 @@
 package lease
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -121,4 +123,17 @@ func TestNoTurnComesOnceTheSubscriptionIsDeleted(t *testing.T) {
 	w.deleteOrders()
 	holder.ask(&pullerv1.HoldRequest{Release: []uint64{1}})
 	catalogtest.WantError(t, <-ended, codes.NotFound, "orders")
+}
+
+func TestAPlainConsumerThatAwaitsItsTurnIsToldOfATakeover(t *testing.T) {
+	w := newWorld(t, time.Hour, forever)
+	w.hold(w.a, w.takeOver(0))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	displace := sync.OnceFunc(func() { w.takeOver(0) })
+	err := w.a.Serve(ctx, w.takeOver(0), func(*fairfeedv1.SubscribeResponse) error {
+		displace()
+		return nil
+	}, func(send Send) error { return send(new(fairfeedv1.SubscribeResponse)) })
+	catalogtest.WantError(t, err, codes.Aborted, "orders")
 }

@@ -63,6 +63,8 @@ func (s *Service) open(ctx context.Context, reader *pullerv1.Reader, first *fair
 	if err := send(first); err != nil || s.TurnWait(reader) == 0 {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	turn := make(chan error, 1)
 	go func() {
 		_, err := s.AwaitTurn(ctx, reader)
@@ -75,10 +77,23 @@ func (s *Service) open(ctx context.Context, reader *pullerv1.Reader, first *fair
 			return err
 		case <-time.After(time.Second):
 		}
+		if err := s.ending(reader); err != nil {
+			return err
+		}
 		if err := send(&fairfeedv1.SubscribeResponse{Event: heartbeat}); err != nil {
 			return err
 		}
 	}
+}
+
+// ending returns why reader's turn will never come, or nil.
+func (s *Service) ending(reader *pullerv1.Reader) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ending, ended := s.endingLocked(reader, s.config.Catalog.Cached(reader.GetName())); ended {
+		return position.Ended(reader, ending)
+	}
+	return nil
 }
 
 func (s *Service) check(reader *pullerv1.Reader) error {

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,6 +11,7 @@ import (
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
 	"github.com/fairfeed/fairfeed/internal/control/catalog/subscription"
+	"github.com/fairfeed/fairfeed/internal/front/monitor"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 )
 
@@ -101,4 +103,14 @@ func withRanges(out *fairfeedv1.Subscription, sub *catalog.Subscription) *fairfe
 		out.Parts[i].Ranges, out.Parts[i].HashedRanges = followed.Ranges.Proto(), followed.HashedRanges.Proto()
 	}
 	return out
+}
+
+var _ monitor.Sessions = (*Service)(nil)
+
+// LatestSession returns the highest of a subscription's parts, or 0.
+func (s *Service) LatestSession(name string) uint64 {
+	if sub := s.cfg.Catalog.Cached(name); sub != nil {
+		return slices.Max(sub.Head.Sessions)
+	}
+	return 0
 }

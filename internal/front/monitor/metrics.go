@@ -34,6 +34,7 @@ var (
 	subscriptionState  = describe("subscription_state", "1 for the state that it is in.", "subscription", "state")
 	lacks              = describe("subscription_incomplete", "How many tables and other things its copy lacks, or 0. Describe lists them.", "subscription")
 	consumers          = describe("connected_consumers", "Parts that have a consumer.", "subscription")
+	latestSession      = describe("consumer_session", "The highest session of its parts, which rises whenever a consumer begins anew.", "subscription")
 	parts              = describe("parts", "Its parts, each of which needs a consumer.", "subscription")
 	consumerDelay      = describe("consumer_delay_seconds", "The longest that a connected consumer has left what was sent unread or unacknowledged.", "subscription")
 	overCapacity       = describe("subscription_over_capacity", "1 while a puller of its keys is over capacity.", "subscription")
@@ -85,6 +86,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		states[s.StateName()]++
 		if i < MaxLabelledSubscriptions {
 			g.subscription(s)
+			if sessions, ok := c.monitor.api.(Sessions); ok {
+				g.set(latestSession, float64(sessions.LatestSession(s.GetSpec().GetName())), s.GetSpec().GetName())
+			}
 		}
 	}
 	g.byState(subscriptions, states)

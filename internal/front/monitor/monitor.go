@@ -36,6 +36,12 @@ type API interface {
 	GetClusterStatus(context.Context, *fairfeedv1.GetClusterStatusRequest) (*fairfeedv1.ClusterStatus, error)
 }
 
+// Sessions is what an API may tell the metrics beyond the public service.
+type Sessions interface {
+	// LatestSession returns the highest of a subscription's parts, or 0.
+	LatestSession(name string) uint64
+}
+
 // Monitor is safe for concurrent use.
 type Monitor struct {
 	api API

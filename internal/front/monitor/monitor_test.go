@@ -43,6 +43,8 @@ func (f *fakeAPI) GetClusterStatus(_ context.Context, request *fairfeedv1.GetClu
 	return &fairfeedv1.ClusterStatus{}, nil
 }
 
+func (*fakeAPI) LatestSession(string) uint64 { return 1_800_000_000_000_001 }
+
 func (f *fakeAPI) add(name string, state fairfeedv1.Subscription_State, lag time.Duration) *fairfeedv1.Subscription {
 	s := &fairfeedv1.Subscription{Spec: &fairfeedv1.SubscriptionSpec{Name: name}, State: state, NowTs: now, WatermarkTs: tso.Add(now, -lag)}
 	s.CheckpointTs = s.WatermarkTs
@@ -172,6 +174,7 @@ func TestMetricsAreBoundedAndKeepTheWorst(t *testing.T) {
 	for name, want := range map[string]float64{
 		"status_up": 1, "subscriptions running": 5000, "subscriptions_unlabelled": 4500,
 		"watermark_lag_seconds z": 9, "watermark_timestamp_seconds z": 991, "shards retrying z": 3, "watermark_lag_seconds s0498": 1,
+		"consumer_session z": 1_800_000_000_000_001,
 	} {
 		if series[name] != want {
 			t.Errorf("%s is %v, want %v", name, series[name], want)

@@ -64,10 +64,7 @@ func (s *Sorter) Add(encoded []byte) error {
 	if !s.mustSpill() {
 		return nil
 	}
-	if err := s.spill(); err != nil && s.memory.Free() < 0 {
-		return err
-	}
-	return nil
+	return s.spill()
 }
 
 // InMemory returns how many bytes it holds there.

@@ -217,3 +217,19 @@ func BenchmarkOneBusySecond(b *testing.B) {
 	run("sorted", 1<<30, (*Sorter).SortedThrough)
 	run("sorted on disk", 8<<20, (*Sorter).SortedThrough)
 }
+
+func TestASorterThatFillsTheDiskFailsBeforeOneThatHoldsLittle(t *testing.T) {
+	memory, disk := budget.New(1<<20), scratch.Open(t.TempDir(), 4<<20)
+	large, small := New(memory, disk), New(memory, disk)
+	defer large.DropAll()
+	defer small.DropAll()
+	rowAt := func(ts uint64, bytes int) []byte {
+		return change.Append(nil, &change.Change{Key: []byte("k"), Value: make([]byte, bytes), CommitTS: ts})
+	}
+	for ts := uint64(1); large.Add(rowAt(ts, 1<<10)) == nil; ts++ {
+		if err := small.Add(rowAt(ts, 64<<10)); err != nil {
+			t.Fatalf("the sorter of one row failed first: %v", err)
+		}
+		small.DropAll()
+	}
+}

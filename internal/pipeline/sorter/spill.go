@@ -47,10 +47,11 @@ func (s *Sorter) spill() error {
 	return nil
 }
 
-// mustSpill leaves others half of the memory once the disk is in use anyway, if that takes no short runs.
+// mustSpill leaves others half of the memory once the disk is in use anyway, if that takes no short runs or the disk is nearly full.
+// So the sorter that has filled the disk fails before the others run out of memory.
 func (s *Sorter) mustSpill() bool {
 	free := s.memory.Free()
-	return free < 0 || s.Spilled() && s.inMemory > max(free, indexedRunBytes)
+	return free < 0 || s.Spilled() && s.inMemory > max(free, min(indexedRunBytes, s.disk.Free()))
 }
 
 // runsOf returns where the runs of a level are.
