@@ -94,6 +94,8 @@ type Request struct {
 	Priority func() queue.Priority
 	// Clock says since when the job's nth shard has waited, and when it is due.
 	Clock func(n int) (since, due time.Time)
+	// Waited is how long a replay had waited when this job of it was made.
+	Waited time.Duration
 	// Recall, if set, is called again and again while others need the memory of a batch that the receiver is slow to finish.
 	// A receiver that waits for a consumer must then end the job and drop the batch. Recall must not block.
 	Recall func()

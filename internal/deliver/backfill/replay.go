@@ -16,14 +16,14 @@ func (j *Job) replays() bool { return j.scan == nil && j.request.Lane.Class == q
 
 // Aged reports whether the job is a replay that now passes every priority.
 func (j *Job) Aged() bool {
-	age := time.Since(j.began)
+	age := j.request.Waited + time.Since(j.began)
 	return j.replays() && replayAgesAt <= age && age < queue.MaxWait
 }
 
 // Pacing announces a replay that will be late, or returns "". count gives the shards of some keys.
 func (j *Job) Pacing(count func(keys.Set) uint64) string {
 	age := time.Since(j.began)
-	if !j.replays() || age < replayPacedAt {
+	if !j.replays() || j.request.Waited+age < replayPacedAt {
 		return ""
 	}
 	done := uint64(j.Progress().ShardsDone)

@@ -12,6 +12,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/control/catalog"
+	"github.com/fairfeed/fairfeed/internal/deliver/backfill"
 	"github.com/fairfeed/fairfeed/internal/deliver/refill"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
@@ -349,4 +350,20 @@ func TestOnlyASecondStreamThatEndsWithoutAWatermarkSendsItsConsumerToTheStore(t 
 			stream.close()
 		}
 	})
+}
+
+// Each restart of its puller, and each repair, makes a new job.
+func TestAReplayAgesFromItsAcceptance(t *testing.T) {
+	for accepted, wantAged := range map[time.Duration]bool{time.Minute: false, 7 * time.Minute: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			_, service := startModel(t, 0, 1<<30, 300*time.Millisecond, 0)
+			sub := &catalog.Subscription{Parts: []catalog.Part{{Ranges: subscribed}}, StartTime: time.Now().Add(-accepted)}
+			l := newLeg(service, sub, &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader), ProgressTs: now()}}, nil)
+			request := (&repair{leg: l, ranges: subscribed}).request()
+			request.Source = new(backfill.History)
+			if aged := service.config.Backfill.NewJob(request).Aged(); aged != wantAged {
+				t.Errorf("%v after its acceptance, a new read passes every priority: %t", accepted, aged)
+			}
+		})
+	}
 }
