@@ -66,6 +66,8 @@ type Reading struct {
 	HeapFull   bool
 	// DiskSlow says that the log has lately lost changes, since its disk took too few.
 	DiskSlow bool
+	// Outpaced says that a rolling snapshot's changes lose ground at the send gate.
+	Outpaced bool
 	// Delay is how late it reads the store, and Slow says that other pullers are fresher. Cores is what it uses.
 	Delay time.Duration
 	Slow  bool
@@ -149,7 +151,7 @@ func (k *Keeper) Step(r Reading) {
 	}
 	linkFull := k.linkWait.reaches(bulkPatience, r.BulkWaitsForLink, bulkWeight) || r.LinkFull
 	pathFull := k.pathWait.reaches(bulkPatience, r.BulkWaitsForPath, 1) || r.PathFull
-	processorsFull := k.processorsFull.reaches(processorPatience, r.ProcessorsFull, weight)
+	processorsFull := k.processorsFull.reaches(processorPatience, r.ProcessorsFull, weight) || r.Outpaced && r.ProcessorsLimitSends
 	outboundFull := k.outboundWait.reaches(bulkPatience, r.OutboundShare > linkShare, bulkWeight) || r.OutboundFull
 	// A copy that is cut short by the processors has left bulk work the least that it may, and spares no large stream the wait for a takeover.
 	crowdsOutBulk := k.processorsWait.reaches(bulkPatience, r.BulkWaitsForProcessors, 1) && k.lacks == capacity.CPU

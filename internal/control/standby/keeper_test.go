@@ -299,3 +299,12 @@ func TestSecondCopiesGoByPriorityAndThenToQuietShards(t *testing.T) {
 		t.Errorf("the pieces are %v", pieces)
 	}
 }
+
+func TestItGivesWayToARollingSnapshotsChangesOnlyIfTheyLackProcessors(t *testing.T) {
+	for limited, held := range map[bool]int{true: 0, false: 10} {
+		m := newModel(t, 1e6)
+		m.expectAfter(time.Second, 10)
+		m.trouble = func(r *Reading) { r.Outpaced, r.ProcessorsLimitSends = true, limited }
+		m.expectAfter(2*Tick, held)
+	}
+}

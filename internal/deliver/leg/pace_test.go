@@ -174,3 +174,35 @@ func TestOneEstablishedLegGetsItsWeightAmongManyNewcomers(t *testing.T) {
 		}
 	})
 }
+
+// The store writes 4 MB a second.
+func TestOnlyARollingSnapshotWhoseChangesLoseGroundAtTheGateIsOutpaced(t *testing.T) {
+	for _, c := range []struct {
+		gateRate          float64
+		consumerTakes     time.Duration
+		rolling, outpaced bool
+	}{{2e6, 0, true, true}, {2e6, 0, false, false}, {5e6, 0, true, false}, {5e6, time.Second, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			_, service := startModel(t, 1, 1<<30, time.Second, 0)
+			service.config.Sends = headroom.NewGate(c.gateRate, 0)
+			request := &pullerv1.ReadRequest{Leg: &pullerv1.Leg{Reader: new(pullerv1.Reader)}, Rolling: c.rolling, Unscanned: subscribed.Proto()}
+			l := newLeg(service, &catalog.Subscription{Parts: make([]catalog.Part, 1), Snapshot: true}, request, func(*pullerv1.ReadResponse) error {
+				time.Sleep(c.consumerTakes)
+				return nil
+			})
+			l.watch, l.heartbeat = resolvedWatch{}, time.NewTicker(time.Hour)
+			p, block := newPace(l, subscribed), change.Append(nil, &change.Change{Key: []byte("k"), CommitTS: 1, Value: make([]byte, 80e3)})
+			for range 250 {
+				if err := p.send(t.Context(), &pullerv1.ReadResponse{Changes: block}, 20*time.Millisecond, false); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if service.Outpaced() != c.outpaced {
+				t.Errorf("%+v: it is outpaced: %t", c, !c.outpaced)
+			}
+			if time.Sleep(alarmFor); service.Outpaced() {
+				t.Errorf("%+v: it is still outpaced after its last change", c)
+			}
+		})
+	}
+}

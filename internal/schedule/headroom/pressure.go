@@ -26,6 +26,8 @@ type Pressure struct {
 	LinkFull, PathFull, ProcessorsFull bool
 	// These say for what reads wait at their gate.
 	BulkWaitsForLink, BulkWaitsForPath, BulkWaitsForProcessors bool
+	// ProcessorsLimitSends says that the processors set the rate of the send gate.
+	ProcessorsLimitSends bool
 	// ReadsBegan says that reads have only just begun on a network without hiccups, so that a queue proves a full link.
 	ReadsBegan bool
 	// OutboundFull says that live streams alone do not fit the outbound link. OutboundShare is how much of it they take while sends wait for it, and otherwise 0.
@@ -84,6 +86,7 @@ func (g *Governor) Pressure() Pressure {
 		LinkCapacity:     link.capacity, Bytes: link.use, LiveBytes: link.usualLive, FeedBytes: g.feeds.rate,
 	}
 	p.BulkWaitsForProcessors = readsWait && g.processors.scarce() && g.processors.rate < min(link.rate, newcomers)
+	p.ProcessorsLimitSends = g.processors.scarce() && g.processors.rate < newcomers && (g.processors.rate < g.outbound.rate || !g.outbound.scarce())
 	if out := &g.outbound; out.scarce() && out.capacity > 0 && sendsWaitFor != "" && out.rate <= g.processors.rate {
 		p.OutboundShare = out.usualLive / out.capacity
 	}
