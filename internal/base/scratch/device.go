@@ -24,6 +24,14 @@ type device struct {
 	// waited sums the nanoseconds by which reads and writes were slower than a sound disk's.
 	waited atomic.Int64
 	hook   atomic.Pointer[func(bytes int)]
+	// upkeepHook is like hook, for removals and writebacks.
+	upkeepHook atomic.Pointer[func()]
+}
+
+func (d *device) beginUpkeep() {
+	if hook := d.upkeepHook.Load(); hook != nil {
+		(*hook)()
+	}
 }
 
 // move is call for a read or a write.
@@ -67,6 +75,7 @@ func (d *device) call(do func() error) error {
 // remove calls do sooner or later, and waits for it unless the disk hangs.
 func (d *device) remove(do func()) {
 	once := sync.OnceFunc(func() {
+		d.beginUpkeep()
 		d.removing.Lock()
 		defer d.removing.Unlock()
 		do()

@@ -48,3 +48,6 @@ func (p *Pace) Err() error {
 
 // Intercept has hook called at the start of every read and write of the device, so that a test can count or delay them.
 func (d *Disk) Intercept(hook func(bytes int)) { d.device.hook.Store(&hook) }
+
+// InterceptUpkeep is Intercept for removing a file, and for writing one back.
+func (d *Disk) InterceptUpkeep(hook func()) { d.device.upkeepHook.Store(&hook) }

@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -13,12 +14,13 @@ const (
 	writeBackAfter = 4 * time.Second
 	// writeBackBytes is the most that another program's sync finds ahead of it.
 	writeBackBytes = 4 << 20
+	overduePoll    = 20 * time.Millisecond
 )
 
 // writeback is how far a file has reached the disk.
 type writeback struct {
-	planned   atomic.Bool
-	end, done atomic.Int64
+	planned, givenUp atomic.Bool
+	end, done        atomic.Int64
 	// due counts the writebacks that have come due and not ended. There has been one since dueAt.
 	due   atomic.Int32
 	dueAt atomic.Pointer[time.Time]
@@ -38,10 +40,11 @@ func (d *device) writeBack(file osFile, w *writeback) {
 		w.dueAt.Store(&now)
 	}
 	defer w.due.Add(-1)
+	d.beginUpkeep()
 	d.writingBack.Lock()
 	defer d.writingBack.Unlock()
 	w.planned.Store(false)
-	for end := w.end.Load(); w.done.Load() < end; {
+	for end := w.end.Load(); w.done.Load() < end && !w.givenUp.Load(); {
 		bytes := min(end-w.done.Load(), writeBackBytes)
 		if syncRange(file, w.done.Load(), bytes) != nil {
 			return // The file was removed, or a read will find out what is lost.
@@ -57,4 +60,16 @@ func (f *File) Overdue() int64 {
 		return 0
 	}
 	return w.end.Load() - w.done.Load()
+}
+
+// GiveUp spares the device a file that waits to be removed.
+func (f *File) GiveUp() { f.writeback.givenUp.Store(true) }
+
+// AwaitDevice returns once none of files is overdue, or after Slack. Bulk work calls it between
+// writes, or it would fill the kernel's cache, and the kernel would then hold up every writer.
+func AwaitDevice(files []*File) {
+	overdue := func(f *File) bool { return f.Overdue() > 0 }
+	for began := time.Now(); slices.ContainsFunc(files, overdue) && time.Since(began) < Slack; {
+		time.Sleep(overduePoll)
+	}
 }

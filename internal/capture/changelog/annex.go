@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
 	"github.com/fairfeed/fairfeed/internal/base/wait"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 )
@@ -70,6 +71,11 @@ func (a *Annex) Add(changes []byte, resolved uint64, covers time.Duration) error
 	for a.files.spillOldest() {
 		a.files.freeSegments()
 	}
+	files := make([]*scratch.File, len(a.log.mu.segments))
+	for i, seg := range a.log.mu.segments {
+		files[i] = seg.file
+	}
+	scratch.AwaitDevice(files)
 	return a.log.Stats().DiskError
 }
 
@@ -155,5 +161,6 @@ func (a *Annex) trim(keep uint64) (gone bool) {
 	}
 	log.mu.Unlock()
 	a.files.freeSegments()
+	a.files.awaitRemovals()
 	return gone
 }

@@ -246,7 +246,32 @@ func (s *spiller) freeSegments() {
 	})
 	s.mu.Unlock()
 	for _, seg := range freed {
-		seg.file.Remove()
+		s.remove(seg.file)
 	}
 	s.tidyAnnexes()
+}
+
+// remove takes one file at a time, since a call that waited for many others would count as hung.
+func (s *spiller) remove(file *scratch.File) {
+	earlier, removed := s.removed, make(chan struct{})
+	s.removed = removed
+	file.GiveUp()
+	s.removingBytes.Add(file.Size())
+	go func() {
+		defer close(removed)
+		if earlier != nil {
+			<-earlier
+		}
+		file.Remove()
+		s.removingBytes.Add(-file.Size())
+	}()
+}
+
+// awaitRemovals reports whether any file has been removed since the last call.
+func (s *spiller) awaitRemovals() bool {
+	removed := s.removed
+	if s.removed = nil; removed != nil {
+		<-removed
+	}
+	return removed != nil
 }

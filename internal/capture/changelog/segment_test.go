@@ -133,9 +133,10 @@ func TestASlowDiskLosesWhatIsUnreadAndThenTheHeaviestSlice(t *testing.T) {
 // Each quarter's files are overdue by half of what is allowed, the third's by a little more. Only the last quarter has a reader.
 func TestADeviceThatIsBehindIsSparedTheLargestSlicesThatNobodyAwaits(t *testing.T) {
 	for overdueEach, wantLost := range map[int64][]bool{
-		overdueBytes / 5:  {false, false, false, false},
-		overdueBytes / 4:  {false, false, true, false},
-		overdueBytes * 10: {true, true, true, false},
+		overdueBytes / 5:   {false, false, false, false},
+		overdueBytes / 4:   {false, false, true, false},
+		overdueBytes * 2:   {true, true, true, false},
+		overdueBytes*2 + 1: {true, true, true, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			config := Config{Disk: scratch.Open(t.TempDir(), plenty), MemoryBytes: 4 * memoryBytes, Logger: slog.New(slog.DiscardHandler)}
@@ -163,9 +164,51 @@ func TestADeviceThatIsBehindIsSparedTheLargestSlicesThatNobodyAwaits(t *testing.
 					t.Errorf("with %d bytes overdue, quarter %d has a floor of %d, or cannot be read from there", overdueEach, i, floor)
 				}
 			}
-			if err := f.finish(reader); err != nil || f.Stats().DiskIsSlow() != wantLost[2] {
+			if err := f.finish(reader); errors.Is(err, ErrTruncated) != wantLost[3] || f.Stats().DiskIsSlow() != wantLost[2] {
 				t.Errorf("with %d bytes overdue, the reader got %v, and the disk's error is %v", overdueEach, err, f.Stats().DiskError)
 			}
 		})
 	}
+}
+
+// The disk is at its limit, so the oldest files go as new ones come. A reader stays a few times the memory behind.
+func TestASlowRemovalOfAFileCostsTheLogNoNewChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, t.TempDir(), 64*memoryBytes)
+		f.grow(1300)
+		removing, removals := make(chan struct{}), 0
+		f.config.Disk.InterceptUpkeep(func() { removals++; <-removing })
+		r := f.seek(everything, uint64(len(f.all)))
+		f.grow(60)
+		close(removing)
+		synctest.Wait()
+		if err := f.finish(r); err != nil || removals == 0 || f.droppedBytes("disk_slow") > 0 {
+			t.Errorf("during %d removals, %v bytes were lost, and the reader got %v", removals, f.droppedBytes("disk_slow"), err)
+		}
+	})
+}
+
+// A rolling snapshot's position trails its slowest leg, so it reserves what the others have long read.
+func TestADeviceThatIsBehindIsSparedWhatASnapshotHasReservedAndRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Log: New(Config{Disk: scratch.Open(t.TempDir(), plenty), MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}), t: t}
+		f.SetSlices(quarters)
+		f.Reserve(keys.Everything, 0)
+		slowest, s := f.seek(lastQuarter, 0), spiller{Log: f.Log}
+		for range 100 {
+			var encoded []byte
+			for _, k := range []int{5, 35} {
+				c := change.Change{Key: []byte(key(k)), CommitTS: uint64(len(f.all) + 1), Value: make([]byte, 20<<10)}
+				f.all, encoded = append(f.all, c), change.Append(encoded, &c)
+			}
+			for f.Append(encoded); s.spillOldest(); {
+			}
+		}
+		prompt := f.seek(firstQuarter, uint64(len(f.all)))
+		defer prompt.Close()
+		s.relieveDisk(func(*scratch.File) int64 { return overdueBytes })
+		if err := f.finish(slowest); err != nil || f.FloorOf(firstQuarter) == 0 {
+			t.Errorf("what was read has a floor of %d, and the slowest leg got %v", f.FloorOf(firstQuarter), err)
+		}
+	})
 }

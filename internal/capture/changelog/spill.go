@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/fairfeed/fairfeed/internal/base/scratch"
@@ -20,7 +21,7 @@ const (
 	chunkBytes = 32 << 10
 	// One part in spareParts of the disk is left free, so that its other users can grow while the log gives way.
 	spareParts = 16
-	// overdueBytes is well below what makes the kernel hold up every writer, which is a tenth of the memory or more.
+	// Twice overdueBytes is well below what makes the kernel hold up every writer, which is a tenth of the memory or more.
 	overdueBytes = 1 << 30
 )
 
@@ -30,6 +31,9 @@ type spiller struct {
 	// generation is that of the files that are being written, which have generationBytes.
 	generation      uint64
 	generationBytes int64
+	// Removing a file can wait for the device, so the spiller goes on meanwhile. removed is closed once all are gone, or is nil.
+	removed       chan struct{}
+	removingBytes atomic.Int64
 }
 
 // Run drops the blocks that nobody wants, and moves old ones to disk, until ctx
@@ -58,6 +62,7 @@ func (l *Log) Run(ctx context.Context) {
 				a.Abandon()
 			}
 			l.tidyAnnexes()
+			s.awaitRemovals()
 			return
 		case <-wanted:
 			evicted <- s.giveWay()
@@ -86,11 +91,15 @@ func (s *spiller) trim() time.Time {
 
 // giveWay frees a file for another user of the disk, and reports whether there was one.
 func (s *spiller) giveWay() bool {
+	if s.awaitRemovals() {
+		return true
+	}
 	if !s.hasFiles() {
 		return false
 	}
 	s.evict("disk_limit")
 	s.freeSegments()
+	s.awaitRemovals()
 	return true
 }
 
@@ -137,7 +146,9 @@ func (s *spiller) spillOldest() bool {
 	s.mu.RUnlock()
 
 	switch disk, size := s.config.Disk, int64(len(inMemory.data)); {
-	case size <= disk.Free()-disk.Limit()/spareParts:
+	case size > disk.Free() && s.awaitRemovals():
+		return true
+	case size <= s.removingBytes.Load()+disk.Free()-disk.Limit()/spareParts:
 	case s.hasFiles() && size <= disk.Limit()/2:
 		s.evict("disk_limit")
 		return true
@@ -146,8 +157,9 @@ func (s *spiller) spillOldest() bool {
 		return true
 	}
 	chunks, err := s.write(seq, inMemory, sliceEnds, skipped)
-	switch {
-	case (errors.Is(err, scratch.ErrFull) || scratch.NoSpace(err)) && anyOnDisk:
+	switch full := errors.Is(err, scratch.ErrFull) || scratch.NoSpace(err); {
+	case full && s.awaitRemovals():
+	case full && anyOnDisk:
 		s.noteFailure(err)
 		s.evict("disk_full")
 	case err != nil:
@@ -173,8 +185,8 @@ func (s *spiller) spillOldest() bool {
 	return true
 }
 
-// relieveDisk gives up the oldest files of slices that no reader awaits, until the device is at most overdueBytes behind.
-// Left alone they would fill the kernel's cache, and then the newest changes could not be written either.
+// relieveDisk gives up the oldest files of the least needed slices, until the device is at most overdueBytes behind, or twice that
+// if readers await them. Left alone they would fill the kernel's cache, and then the newest changes could not be written either.
 func (s *spiller) relieveDisk(overdue func(*scratch.File) int64) {
 	var runs []sliceRun
 	excess, last := int64(-overdueBytes), make(map[keys.Range]*segment)
@@ -197,7 +209,7 @@ func (s *spiller) relieveDisk(overdue func(*scratch.File) int64) {
 	}
 	slices.SortFunc(runs, losesFirst)
 	for _, run := range runs {
-		if excess <= 0 || run.need == awaited {
+		if excess <= 0 || run.need == awaited && excess <= overdueBytes {
 			return
 		}
 		excess -= run.bytes
@@ -210,9 +222,10 @@ func (s *spiller) relieveDisk(overdue func(*scratch.File) int64) {
 	}
 }
 
+// needOrReserveLocked counts a reservation only as a spare. It goes by a position, which trails its slowest leg, and legs speak for themselves.
 func (s *spiller) needOrReserveLocked(span keys.Range, end, highTS uint64) need {
 	if s.isReservedLocked(span, highTS) {
-		return awaited
+		return max(spared, s.needLocked(span, end))
 	}
 	return s.needLocked(span, end)
 }

@@ -82,6 +82,21 @@ func (r *Refill) add(pages []backfill.Page, maxBytes int64) (buffers int64) {
 	return 0
 }
 
+// awaitDevice holds no mutex while it waits, so that a short refill can pass a long one.
+func (r *Refill) awaitDevice() {
+	files := make([]*scratch.File, 0, periodCount)
+	r.shelf.diskMu.Lock()
+	for i := range r.periods {
+		if file := r.periods[i].file; file != nil {
+			files = append(files, file)
+		}
+	}
+	r.shelf.diskMu.Unlock()
+	began := time.Now()
+	scratch.AwaitDevice(files)
+	r.waited += time.Since(began)
+}
+
 // makeRoom reports whether the disk holds pages beside all refills' buffers. It takes room only from peeks, so no consumer's read is thrown away.
 func (r *Refill) makeRoom(pages []backfill.Page) bool {
 	r.shelf.diskMu.Lock()

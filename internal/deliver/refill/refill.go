@@ -26,7 +26,9 @@ type Order struct {
 
 // Refill is one read of the store, and what the disk has kept of it.
 type Refill struct {
-	order  Order
+	order Order
+	// stream is its first reader, less the Start that tells one slice from another.
+	stream Reader
 	shelf  *Shelf
 	job    *backfill.Job
 	cancel context.CancelFunc
@@ -51,9 +53,10 @@ type Refill struct {
 	periods        []Period // under Shelf.diskMu
 }
 
-func (s *Shelf) start(order Order) *Refill {
+func (s *Shelf) start(reader Reader, order Order) *Refill {
+	reader.Start = ""
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &Refill{order: order, shelf: s, cancel: cancel, ready: make(chan struct{}), periods: newPeriods(order.From, order.To)}
+	r := &Refill{order: order, stream: reader, shelf: s, cancel: cancel, ready: make(chan struct{}), periods: newPeriods(order.From, order.To)}
 	r.to.Store(order.To)
 	r.someKeys.Store(order.SomeKeys)
 	order.Source = &backfill.History{From: order.From, Previous: order.Previous, Resolved: func() uint64 { return order.To }, Ceiling: &r.to}
@@ -84,6 +87,7 @@ func (r *Refill) fill(ctx context.Context) {
 			pages = nil
 		}
 		r.noteRead(pages)
+		r.awaitDevice()
 		buffers := r.add(pages, r.shelf.memoryEach())
 		// Those that began when there were fewer may hold more than their share, and be waiting for the gate.
 		if !r.shelf.charge(buffers - charged) {
@@ -123,7 +127,8 @@ func (r *Refill) Keys() keys.Set {
 	return r.order.Ranges
 }
 
-func (r *Refill) failed() bool { return r.To() == r.order.From }
+func (r *Refill) length() uint64 { return r.To() - r.order.From }
+func (r *Refill) failed() bool   { return r.length() == 0 }
 
 func (r *Refill) outcome() string {
 	switch {

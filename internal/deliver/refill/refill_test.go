@@ -41,6 +41,7 @@ type store struct {
 	commits   map[string][]uint64
 	reads     atomic.Int64
 	safepoint uint64
+	readTime  time.Duration
 }
 
 func newStore(seed uint64) *store {
@@ -65,7 +66,7 @@ func (*store) Lookup(context.Context, keys.Set, int) (routes []tikv.Route, rest 
 
 func (s *store) History(_ context.Context, request tikv.HistoryRequest, visit func(*tikv.Row) bool) error {
 	s.reads.Add(1)
-	time.Sleep(100 * time.Millisecond)
+	time.Sleep(max(s.readTime, 100*time.Millisecond))
 	key := request.Span.Start[:1]
 	for _, ts := range slices.Backward(s.commits[key]) {
 		wanted := ts > request.From && ts <= request.To && request.Span.Contains(key)
@@ -291,4 +292,40 @@ func TestAFailedRefillKeepsNothingAndIsTriedAgainLater(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first slice has nine sixteenths of the changes, and each of the other seven has one. The disk holds a quarter of all.
+func TestAStreamsRefillsShareTheDiskByTime(t *testing.T) {
+	run(t, 0, debtBytes/4+int64(len(letters))*periodCount*fileBytes/2, func(f *fixture) {
+		var refills []*Refill
+		for _, letter := range letters {
+			refills = append(refills, f.Claim(Reader{Start: string(letter), Consumer: true}, order(string(letter), string(letter+1), from)))
+		}
+		for _, r := range refills {
+			<-r.Ready()
+		}
+		for i, r := range refills {
+			if share := float64(r.length()) / float64(to-from); f.check(r) != nil || share < 0.2 {
+				t.Errorf("slice %d has %.2f of the time", i, share)
+			}
+		}
+	})
+}
+
+func TestARefillWaitsForADeviceThatIsBehind(t *testing.T) {
+	run(t, 0, plenty, func(f *fixture) {
+		written := make(chan struct{})
+		f.config.Disk.InterceptUpkeep(func() { <-written })
+		f.store.readTime = 3 * time.Second
+		r := f.Claim(Reader{Consumer: true}, order("a", "i", from))
+		time.Sleep(8 * time.Second)
+		before := r.bytes.Load()
+		if time.Sleep(2 * time.Second); r.bytes.Load() != before || r.Finished() {
+			t.Errorf("it has gone on from %d bytes to %d", before, r.bytes.Load())
+		}
+		close(written)
+		if err := f.check(r); err != nil || r.Overflowed() {
+			t.Errorf("once the device caught up, it got %v, and reached %d", err, r.To())
+		}
+	})
 }

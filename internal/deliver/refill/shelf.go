@@ -7,6 +7,7 @@
 package refill
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -186,7 +187,7 @@ func (s *Shelf) findOrStartLocked(reader Reader, order Order) *Refill {
 	if s.closed || len(s.refills) >= maxRefills || !reader.Consumer && len(s.refills) >= maxRefills/2 {
 		return nil
 	}
-	r := s.start(order)
+	r := s.start(reader, order)
 	s.refills = append(s.refills, r)
 	return r
 }
@@ -260,13 +261,18 @@ func (s *Shelf) remove(r *Refill) {
 	s.refills = slices.DeleteFunc(s.refills, func(other *Refill) bool { return other == r })
 }
 
-// yielder returns the refill that gives up disk when r needs some: the one that has the most, but a peek's before a consumer's.
+// yielder returns the refill that gives up disk when r needs some. It is of the stream that has the most, but a peek's before a consumer's.
+// A stream gains only as much time as its shortest refill holds, so its longest yields.
 func (s *Shelf) yielder(r *Refill) *Refill {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	bytes := make(map[Reader]int64)
 	for _, other := range s.refills {
-		bytes := other.bytes.Load()
-		if other.servesConsumer == r.servesConsumer && bytes > r.bytes.Load() || r.servesConsumer && !other.servesConsumer && bytes > 0 {
+		bytes[other.stream] += other.bytes.Load()
+	}
+	for _, other := range s.refills {
+		yields := cmp.Or(cmp.Compare(bytes[other.stream], bytes[r.stream]), cmp.Compare(other.length(), r.length())) > 0
+		if other.bytes.Load() > 0 && (other.servesConsumer == r.servesConsumer && yields || r.servesConsumer && !other.servesConsumer) {
 			r = other
 		}
 	}
