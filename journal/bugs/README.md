@@ -821,6 +821,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What the sinks delete, and vouch for
 
+- [During a move, searches found an archive's rows in no index](moved-rows-vanish-from-searches.md)
 - [A key that was spelt anew left an archive's rows twice](widened-key-leaves-archive-twins.md)
 - [The remedy for a changed mapping deleted an OpenSearch archive's rows](mapping-remedy-deletes-archive.md)
 - [A seek back erased values that an archive had got by wider columns](replay-erases-widened-values.md)

@@ -64,9 +64,11 @@ func (c searchCase) moveRowsThereAndBack() {
 	store.(keyed.Beginner).Begin(version)
 	layout := must(server.Layout(addressed.Describe(sinktest.Table(1, "a"))))
 	must(store.Apply(ctx, []keyed.Op{{Place: "moved-a", Layout: layout, Key: []byte("moved-a/1"), Row: []byte(`{"id":1}`), StoreKey: []byte("k"), Version: version}}))
+	c.search.do("PUT moved-b", `{"settings": {"refresh_interval": -1}}`)
 	pacer := keyed.Pacer{Pace: new(destination.Pace), Timeout: time.Minute}
 	pacer.Start(1<<10, 1<<10)
 	check(c.t, store.(keyed.Mover).Move(ctx, "moved-a", "moved-b", version, pacer))
+	c.awaitCount("moved-b", 1)
 	check(c.t, store.(keyed.Mover).Move(ctx, "moved-b", "moved-a", version, pacer))
 	var found []string
 	for _, place := range []string{"moved-a", "moved-b"} {
@@ -118,12 +120,26 @@ func (c searchCase) remapAnArchive() {
 	c.start(thirtyInA, "--skip delete")
 	c.catchUp()
 	c.run("DELETE FROM a WHERE id > 1; ALTER TABLE a MODIFY n VARCHAR(9)")
-	c.expect(c.t, "until fairfeed subscription describe remapped | grep -q 'delete this one'; do sleep 0.2; done")
-	c.search.do("DELETE remapped-a", "")
+	c.followTheRemedyForAMapping()
+}
+
+func (c searchCase) followTheRemedyForAMapping() {
+	c.expect(c.t, "until fairfeed subscription describe "+c.database+" | grep -q 'delete this one'; do sleep 0.2; done")
+	c.search.do("DELETE "+c.database+"-a", "")
 	c.ask("resume", "")
 	c.catchUp()
-	c.awaitCount("remapped-a", 1)
-	c.awaitCount("remapped-a_archived_*", 30)
+	c.awaitCount(c.database+"-a", 1)
+	c.awaitCount(c.database+"-a_archived_*", 30)
+}
+
+// No row follows the DDLs, so only the sink's own reload meets the mapping.
+func (c searchCase) addAnArchivesColumnAgain() {
+	c.start(thirtyInA, "--skip delete")
+	c.catchUp()
+	c.run("DELETE FROM a WHERE id > 1; ALTER TABLE a DROP n")
+	c.catchUp()
+	c.run("ALTER TABLE a ADD n VARCHAR(9)")
+	c.followTheRemedyForAMapping()
 }
 
 func (c searchCase) loseAShard() {

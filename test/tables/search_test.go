@@ -183,6 +183,7 @@ func TestOpenSearch(t *testing.T) {
 		"unvouched": searchCase.loseAnIndexWithNoWatermark, "limited": searchCase.meetALimitOnRequests, "idle": searchCase.inspectManyIndexes,
 		"dotted": searchCase.mapDottedNames, "closed": searchCase.closeIndexes, "moved": searchCase.moveRowsThereAndBack,
 		"piped": searchCase.moveThroughAPipeline, "partial": searchCase.moveRowsWithNoSource, "remapped": searchCase.remapAnArchive,
+		"readded": searchCase.addAnArchivesColumnAgain,
 	} {
 		run(name, play)
 	}

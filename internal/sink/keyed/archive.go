@@ -73,12 +73,9 @@ func (w *Writer) arrivals(s destination.Schema, vacated []int64) (all []arrival,
 	return all, nil
 }
 
-// clashes is false of a table that would not get its live rows back. vacated has the ids that leave rows in its home.
+// clashes takes the ids that leave rows in the table's home.
 func (w *Writer) clashes(a arrival, vacated []int64) (bool, error) {
-	if a.change.GetBefore() != nil && !a.change.Emptied {
-		return false, nil
-	}
-	moves := a.change == nil || a.change.Snapshot && a.change.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED
+	moves := a.change == nil || a.change.Emptied && a.change.Snapshot && a.change.Removal == fairfeedv1.TableChange_REMOVAL_UNSPECIFIED
 	if a.KeyColumns == nil && moves && slices.ContainsFunc(vacated, func(id int64) bool { return w.tables.ByID[id] != a.table }) {
 		return true, nil // The rows of a lost id come again under other keys.
 	}
@@ -211,6 +208,11 @@ func (w *Writer) rehouse(arrivals []arrival) error {
 			if err := w.setAside(a.place, holding{}); err != nil {
 				return err
 			}
+			if a.change.GetBefore() != nil && !a.change.Emptied {
+				if err := w.lack(a.place); err != nil {
+					return err
+				}
+			}
 		}
 		next[a.place] = w.holdingAfter(a)
 	}
@@ -218,6 +220,13 @@ func (w *Writer) rehouse(arrivals []arrival) error {
 		w.setHolding(place, h)
 	}
 	return nil
+}
+
+// lack leaves a place spoiled, since no scan brings its live rows back. Flush ends the turn, and the next one fills the place.
+func (w *Writer) lack(place string) error {
+	w.mended = slices.DeleteFunc(w.mended, func(other string) bool { return other == place })
+	w.spoiled[place], w.withdrawn = true, true
+	return w.withdraw()
 }
 
 // bringHome lets the rows that are in the way keep their holding, since their table may be the next to come, or return in a replay.

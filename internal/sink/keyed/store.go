@@ -82,7 +82,7 @@ type Reader interface {
 type Mapper interface {
 	// FindLossy describes the columns that they see in another type than the sink would choose.
 	FindLossy(context.Context, Layout) ([]string, error)
-	// Clashes reports whether a place has a column's name in a type that rules the layout out, until the place is made anew.
+	// Clashes reports whether a place has rows, and a column's name in a type that rules the layout out until the place is made anew.
 	Clashes(ctx context.Context, place string, l Layout) (bool, error)
 }
 

@@ -165,6 +165,9 @@ func (w *Writer) Flush(checkpoint destination.Checkpoint) error {
 	if err := w.save(); err != nil || !caughtUp {
 		return err
 	}
+	if len(w.spoiled) > 0 {
+		return destination.ErrChanged
+	}
 	// The last watermark stays while the copy is not whole. The copy still has every change up to that.
 	isWhole := len(w.sweeps) == 0 && len(w.leftOut) == 0 && (w.IsCache() || !w.part.Scope().Skipped)
 	if isWhole && checkpoint.Watermark != 0 {

@@ -96,7 +96,14 @@ func (s *store) Clashes(ctx context.Context, place string, l keyed.Layout) (bool
 	if isMissing(err) {
 		return false, nil
 	}
-	return slices.ContainsFunc(l.(*layout).document.Columns, d.clashes), err
+	if err != nil || !slices.ContainsFunc(l.(*layout).document.Columns, d.clashes) {
+		return false, err
+	}
+	var rows struct{ Count int }
+	if err = s.refresh(ctx, "", place); err == nil {
+		err = s.Call(ctx, http.MethodPost, url.PathEscape(place)+"/_count?"+fromPrimaries, object{"query": object{"exists": object{"field": versionField}}}, &rows)
+	}
+	return rows.Count > 0, err
 }
 
 func (d description) checkDurable(name string) error {

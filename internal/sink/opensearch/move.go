@@ -47,6 +47,9 @@ func (s *store) Move(ctx context.Context, from, to string, version destination.V
 		}
 		return err
 	})
+	if err == nil { // Searches must find each row in one index or the other.
+		err = s.refresh(ctx, "?ignore_unavailable=true", to)
+	}
 	if err != nil {
 		return err
 	}
