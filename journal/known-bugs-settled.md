@@ -51,7 +51,7 @@ After `5f0f7990` a model read the journal and the manual for every fault that th
 |---|---|
 | A Kafka clear starts over on an empty disk | Fixed for small clears of tables†, and [listed](bugs/clear-starts-over-on-an-empty-disk.md) for the rest |
 | Seeds 93012, 41076 and 96136 gave no verdict | [Listed](bugs/small-pullers-slow-snapshots.md), as the want of two scan slots. [93012 was slow](last-check.md#three-open-alarms), and the other two [now end](#seeds) |
-| Seeds 42012, 44013, 44016, 41104, 90002 and 91052 broke `delivered` | The same line. [42012](checks.md#the-history-check-and-the-campaigns), 90002 and 91052 have since passed. For 41104, 44013 and 44016 the cause is inferred |
+| Seeds 42012, 44013, 44016, 41104, 90002 and 91052 broke `delivered` | The same line. [42012](checks.md#the-history-check-and-the-campaigns), 90002 and 91052 have since passed. For 41104, 44013 and 44016 the cause is inferred; see [below](#seeds) |
 | Pullers did not exit after etcd was wiped | [Fixed](bugs/replaced-etcd-called-silent.md)†: the status names the remedy |
 | A puller, and a process of sinks, each vanished once | Leads. No log was kept |
 | `consume --until now` with `--where` hung once | A lead. Its path was read again, and 48 more runs among writes and DDLs all ended |
@@ -122,6 +122,8 @@ Each was seen once or twice, its record is lost, and [no later run](leads.md#see
 
 96136 [has had a verdict](bugs/small-pullers-slow-snapshots.md) since. 41076 was played again on `ab208144` with `--extras all`, on four shared cores of a machine whose load rose to 240.
 It ended, and broke `delivered` for 78 streams, and `errors`, since the recovery from the loss of etcd outlasted the check's patience. No row was wrong. Its record says "scan slots" 13,008 times, so it is slow and not hung. It has not been played on quiet cores.
+
+41104, 44013 and 44016 passed once each on `1ec163bf`, but with the default extras, which are lighter than a run with a loss of etcd.
 
 ## The manual
 
