@@ -136,7 +136,7 @@ FROM (FROM current_markers QUALIFY sequence >= max(sequence) FILTER (schema.whol
 -- An archive needs its former definitions too.
 SET VARIABLE is_archive = (SELECT count(archive) > 0 FROM markers);
 CREATE OR REPLACE TEMP VIEW archive_definition_files AS
-SELECT part, sequence, epoch, schema.ts AS ts, unnest(schema.files).path AS path FROM markers WHERE getvariable('is_archive');
+SELECT part, sequence, epoch, schema.ts AS ts, schema.whole AS whole, unnest(schema.files).path AS path FROM markers WHERE getvariable('is_archive');
 
 SET VARIABLE definition_paths = (
     SELECT list(getvariable('place') || '/' || path) FROM (SELECT path FROM definition_files UNION SELECT path FROM archive_definition_files));
@@ -167,7 +167,7 @@ FROM files f WHERE NOT EXISTS (
 -- But if a later reload has given the table other columns, the file keeps those from before it.
 -- So it does its own, if a seek has gone back to before one of them.
 -- A rename takes along all the files that the former name has, and so does a departed table once another takes its name.
--- With no key, nothing tells the rows that a reload has moved from their copies. So those are a table of their own.
+-- With no key, nothing tells the rows that a reload has moved, or a DDL that a seek skipped, from their copies. So those are a table of their own.
 CREATE TEMP TABLE archived_tables AS
 WITH RECURSIVE versions AS (
     SELECT *, {epoch: epoch, ts: ts} AS version, {ts: ts, columns: columns, primary_key: [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]]} AS shape,
@@ -197,8 +197,13 @@ shaped AS (
         AND list_sort([c.id FOR c IN r.columns]) != list_sort([c.id FOR c IN r.former.columns])
         AND (r.part = f.part AND r.sequence > f.sequence OR r.part = 0 AND r.epoch > f.epoch)
     QUALIFY row_number() OVER (PARTITION BY f.path ORDER BY r.epoch, r.part != f.part, r.sequence) = 1),
+skipped AS (
+    SELECT o.id, o.physical_id
+    FROM (SELECT *, unnest([[id::VARCHAR], [database, name]]) AS link FROM last_owners ANTI JOIN departed USING (id) WHERE shape.primary_key IS NULL) o
+    JOIN (SELECT version, epoch, whole, unnest([[id::VARCHAR], [database, name]]) AS link FROM versions) n ON n.link = o.link AND n.version > o.version
+    GROUP BY o.id, o.physical_id HAVING arg_min(n.whole AND n.epoch > o.epoch, (n.version, n.whole))),
 named AS (
-    SELECT home[1] AS database, home[2] || if(shape.primary_key IS NULL AND EXISTS (
+    SELECT home[1] AS database, home[2] || if(EXISTS (FROM skipped s WHERE s.id = o.id AND s.physical_id = o.physical_id) OR shape.primary_key IS NULL AND EXISTS (
             FROM reloads r WHERE r.physical_id = o.physical_id AND NOT list_contains(r.physical_ids, r.physical_id) AND (r.epoch, r.ts) > (o.epoch, o.ts)
         ), '_archived', '') AS name, id, physical_id, epoch, ts, shape
     FROM last_owners o JOIN homes USING (id, physical_id))

@@ -149,15 +149,27 @@ class Place:
         """Returns each name's files by their version and the definition that they are read by, the newest first.
 
         A file belongs to the last definition in which its table had the file's physical id.
-        With no key, nothing tells the rows that a reload has moved from their copies. So those are a table of their own.
+        With no key, nothing tells the rows that a reload has moved, or a DDL that a seek skipped, from their copies. So those are a table of their own.
         """
         last: dict[tuple[str, str], Definition] = {}
         reloads: dict[str, list[Definition]] = defaultdict(list)
+        by_id_or_name: dict[str | Name, list[Definition]] = defaultdict(list)
         for d in sorted(self.definitions, key=lambda d: d.version):
+            by_id_or_name[d.table["id"]].append(d)
+            by_id_or_name[name_of(d.table)].append(d)
             last.update({(d.table["id"], physical_id): d for physical_id in d.table["physical_ids"]})
             for physical_id in d.table.get("reloaded", []):
                 reloads[physical_id].append(d)
         moves = self._find_moves()
+
+        @cache
+        def was_skipped(table_id: str, physical_id: str) -> bool:
+            """Whether the first definition without a physical id is in the list of a later epoch."""
+            owner = last[table_id, physical_id]
+            later = (d for d in by_id_or_name[table_id] + by_id_or_name[name_of(owner.table)] if d.version > owner.version)
+            (epoch, _), whole = min(((d.version, d.marker["schema"]["whole"]) for d in later), default=(owner.version, False))
+            return bool(whole) and epoch > owner.version[0] and not (table_id in self.departed and self.departed[table_id][1])
+
         groups: dict[tuple[Name, Version, bool, int], tuple[Json, list[File]]] = {}
         for file in (file for files in self.files.values() for file in files):
             owner = last[file.definition.table["id"], file.physical_id]
@@ -165,7 +177,7 @@ class Place:
             while move := next((move for move in moves.get((database, name), []) if move[0] >= since), None):
                 _, since, (database, name) = move
             moved = any(file.physical_id not in d.table["physical_ids"] and d.version > owner.version for d in reloads[file.physical_id])
-            if moved and not owner.table["primary_key"]:
+            if not owner.table["primary_key"] and (moved or was_skipped(owner.table["id"], file.physical_id)):
                 name += "_archived"
             table = read_by(file, owner, reloads[file.physical_id]).table
             groups.setdefault(((database, name), owner.version, table is owner.table, id(table)), (table, []))[1].append(file)

@@ -692,6 +692,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [After a seek over a repartitioning, the readers of an archive in files had rows with no key twice](seek-doubles-keyless-files.md)
 - [A folder or a table refused a subscription that was created afresh](create-afresh-refused.md)
 - [The readers of an archive hid a renamed table's earlier rows behind the next table of its name](rotation-hides-rows-of-former-ids.md)
 - [The readers left out a table that one part had altered](table-vanishes-between-parts.md)

@@ -16,6 +16,8 @@ Readers of DDL messages rename their own table, so there only compaction mattere
 | Move the rows for readers of DDL messages too | A kept record may have columns that their table has since lost or renamed |
 | Copy, and delete nothing | The new table would seem to have the former one's rows |
 
+An independent model-run test found two faults in the first version. A name that had once had another key no longer recorded its table, and so was never set aside again. And after a replay, the messages could set two tables aside under one name, which stopped their readers. `kafka.TestANameThatHasHadAnotherKeyIsStillSetAside` and the case `keyless_archive` show those.
+
 **Cost.** The topic is read twice, and the sink delivers nothing meanwhile. The rows that were live are both aside and under their table's new name. gh-ost and pt-online-schema-change move nothing.
 
 **Test.** The chapter "rotations" of `tables.TestEverySinkConforms`, with each kind of call failing. `kafka.TestRowsThatAreSetAsideAreWrittenAsThoseOfTheirNewName` in every protocol, and the case `rotated_archive` of `tables.TestAReaderWhoRunsTheMessagesHasTheSourcesRows`.

@@ -230,7 +230,11 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 	})
 	play("keyless_archive", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "", "--skip delete")
+		before := r.source.landed()
 		r.source.run("CREATE TABLE t (a INT); INSERT t VALUES (1), (2); DELETE FROM t WHERE a = 1; RENAME TABLE t TO u")
+		r.follow(k)
+		k.expect(t, fmt.Sprintf("fairfeed subscription seek %s --force --to %d", name, before))
+		r.source.run("INSERT anchor VALUES (3)")
 		r.follow(k)
 		k.expect(t, "fairfeed subscription change keyless_archive --force --rescan-table keyless_archive.u")
 		r.follow(k)

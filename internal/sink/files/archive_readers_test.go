@@ -159,6 +159,25 @@ func TestTheRowsOfATablesFormerIDOutlastTheNextTableOfItsName(t *testing.T) {
 	h.expectFromBoth("older=1|kept,2|later", "out=1|new", "out_archived_4=1|left", "rotated=1|new", "skipped=1|new", "skipped_archived_7=1|passed")
 }
 
+func TestRowsWithNoKeyThatASkippedDDLHasMovedAreReadApart(t *testing.T) {
+	t.Parallel()
+	keyless := func(id int64, name string) *fairfeedv1.Table {
+		return edited(sinktest.Table(id, name), func(t *fairfeedv1.Table) {
+			t.Handle, t.Columns, t.Indexes = fairfeedv1.Table_ROW_ID, t.Columns[1:], nil
+		})
+	}
+	h := newHistory(t, sinkkind.Skips{Truncate: true}, keyless(1, "moved"), keyless(2, "seen"))
+	h.write(noted(1, 1, "live"), noted(2, 1, "kept"))
+	h.ddl(truncation(keyless(2, "seen"), keyless(3, "seen")))
+	h.flush()
+	h.w.Begin(2)
+	listing := sinktest.Listing(keyless(4, "moved"), keyless(3, "seen"))
+	listing.TS = h.ts + 1
+	must(t, h.w.Define(listing))
+	h.write(noted(4, 1, "live"))
+	h.expectFromBoth("moved=live", "moved_archived=live", "seen=kept")
+}
+
 func TestReadersGiveAnAddedColumnsDefaultToTheRowsOfItsOwnMarker(t *testing.T) {
 	t.Parallel()
 	table := sinktest.Table(1, "t")

@@ -254,7 +254,12 @@ func (w *tableWriter) announce(changes []*fairfeedv1.TableChange, ofList bool) e
 		first = int(w.notice.Epoch)
 	}
 	changes, local := slices.Clone(changes), make([]*fairfeedv1.TableChange, len(changes))
+	taken := map[addressed.Name]bool{}
 	for i, c := range changes {
+		for c.After != nil && taken[nameOf(c.After)] { // After a replay, readers may have one table under two names, and both may be set aside.
+			c.After.Name += "_"
+		}
+		taken[nameOf(c.After)] = true
 		changes[i] = w.keepingLaterColumns(w.keepingWidest(w.keepingNulls(c), ofList), ofList)
 		local[i] = proto.CloneOf(changes[i])
 		encoding.LocalizeDefaults(w.protocol, local[i].Before)

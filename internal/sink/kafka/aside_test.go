@@ -136,3 +136,18 @@ func TestALiveTopicGetsNoValueAgainThatMayHaveBeenWithheld(t *testing.T) {
 	f.expectMessages("all", "INSERT t 1=ssn", "DELETE t 1=")
 	f.expectMessages("all.t_archived_5", "INSERT t_archived_5 1=ssn")
 }
+
+func TestANameThatHasHadAnotherKeyIsStillSetAside(t *testing.T) {
+	f, rekeyed := newFixture(t), func(id int64, name string) *fairfeedv1.Table {
+		table := newDefinition(id, name)
+		table.Indexes[0].Parts[0].Column = "v"
+		return table
+	}
+	w := f.openTables("{table}?", asArchive)
+	must(t, w.list(newDefinition(5, "t")), w.replace(newDefinition(5, "t"), nil), w.replace(nil, rekeyed(6, "t")), w.deliver(edit(6, 1, "", "1=a")))
+	must(t, w.replace(rekeyed(6, "t"), rekeyed(6, "old")), w.replace(nil, rekeyed(7, "t")))
+	if w.register.topics[f.prefix+"t_archived_6"].Partitions == 0 {
+		t.Fatal("nothing was set aside")
+	}
+	f.expectMessages("t_archived_6", "INSERT t_archived_6 1=a")
+}

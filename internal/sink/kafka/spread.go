@@ -123,7 +123,12 @@ func (s spread) after(t *table, topicID string, form func() string) spread {
 		s = newSpread(t, topicID)
 		s.Used = true
 	default:
-		s.Everywhere = true
+		if s.Everywhere, s.LeftIn = true, ""; s.TableID != t.Id { // The columns' ids were another table's.
+			s.TableID, s.Columns = t.Id, slices.Clone(s.Columns)
+			for i := range s.Columns {
+				s.Columns[i].ID = 0
+			}
+		}
 	}
 	return s
 }
