@@ -54,7 +54,7 @@ The sink stops, and does not fill the topic again by itself. Its readers' offset
 
 - An `update` of only the URI's own topic stops the sink at its dispatchers' topics. That is a refusal, before any write.
 - `--skip delete` sends a delete when an update changes a key. The row has moved, and comes under its new key, as in a replica.
-- An archive keeps its rows under a renamed key column, beside those that come again. No reload deletes from an archive.
+- An archive kept its rows under a renamed key column, beside those that came again. That was a bug after all, and [they are now set aside](bugs/widened-key-leaves-kafka-twins.md).
 - A rename in Avro into a taken topic, or after its hashed column was renamed, deleted rows and then stopped. Those checks now come first.
 - Topics that are made for events are compacted, but only after the brokers' retention. They keep more than others would, and never less.
 - A new process registers each table's schemas in turn, which costs only time.

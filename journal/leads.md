@@ -10,7 +10,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 
 ## Sinks
 
-- A replica or a topic that is an archive knows of no rotation that ran while its table was left out, or between two subscriptions. Files know of none in lost history either. The next table of that name then replaces its rows of the same keys, as after a `TRUNCATE`. A webhook's receiver is told of none that a seek skips.
+- An archive in a replica, a topic or files knows of no rotation that ran while its table was left out. The next table of that name then replaces its rows of the same keys, as after a `TRUNCATE`. A webhook's receiver is told of none that a seek skips.
 - An archive in files, in Kafka or behind a webhook [knows of no swap](archive-notes.md) in history that it has lost, or from before the upgrade. A later `DROP` of the former table counts, if it is not skipped.
 - The readers of an archive in files give each key's last row. So once a column is withheld, the values that live rows had in it are only in the earlier files.
 

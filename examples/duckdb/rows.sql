@@ -31,7 +31,7 @@ CREATE TEMP TABLE stored_markers AS
 SELECT * REPLACE (coalesce(epoch, rank() OVER (ORDER BY epoch NULLS FIRST, generation, session, sequence)::UBIGINT) AS epoch), epoch IS NOT NULL AS has_epoch
 FROM read_json(getvariable('marker_paths'), hive_partitioning = false, maximum_object_size = getvariable('marker_bytes').most, columns = {
     part: 'BIGINT', parts: 'BIGINT', generation: 'UBIGINT', session: 'UBIGINT', sequence: 'BIGINT', epoch: 'UBIGINT',
-    files: 'STRUCT(path VARCHAR, physical_id BIGINT)[]', schema: 'STRUCT(ts BIGINT, whole BOOLEAN, files STRUCT(path VARCHAR)[])',
+    files: 'STRUCT(path VARCHAR, physical_id BIGINT)[]', schema: 'STRUCT(ts BIGINT, whole BOOLEAN, unseen BOOLEAN, files STRUCT(path VARCHAR)[])',
     clear: 'STRUCT(start VARCHAR, "end" VARCHAR, hashed BOOLEAN, before_ts BIGINT)[]',
     left_out: 'STRUCT(key VARCHAR, commit_ts BIGINT)[]', resume_ts: 'UBIGINT', watermark: 'UBIGINT', partial: 'BOOLEAN', clears_all: 'BOOLEAN', archive: 'VARCHAR[]',
     ended_parts: 'STRUCT(part BIGINT, sequence BIGINT, epoch UBIGINT)[]',
@@ -174,14 +174,17 @@ WITH RECURSIVE versions AS (
         lag(shape) OVER (PARTITION BY part, id ORDER BY sequence) AS former
     FROM stored_definitions JOIN archive_definition_files USING (path) WHERE name IS NOT NULL),
 departed AS (
-    SELECT id FROM stored_definitions JOIN archive_definition_files USING (path) WHERE name IS NULL GROUP BY id HAVING arg_max(coalesce(departed, false), (epoch, ts))),
+    SELECT * FROM (
+        SELECT id, database, name, version, lead(id) OVER named AS taker, lead(version) OVER named AS taken_at
+        FROM versions WHERE part = 0 WINDOW named AS (PARTITION BY database, name ORDER BY sequence)) v
+    WHERE taker != id AND taken_at > version AND (
+        EXISTS (FROM stored_definitions d JOIN archive_definition_files USING (path) WHERE d.departed AND d.id = v.id AND {epoch: epoch, ts: ts} BETWEEN v.version AND taken_at)
+        OR EXISTS (FROM markers WHERE schema.unseen AND {epoch: epoch, ts: schema.ts} > v.version AND {epoch: epoch, ts: schema.ts} <= taken_at))),
 moves AS (
     SELECT lag([database, name]) OVER own AS origin, lag(version) OVER own AS through, [database, name] AS target, version AS moved_at
     FROM versions WHERE part = 0 WINDOW own AS (PARTITION BY id ORDER BY sequence) QUALIFY origin != target AND moved_at > through
     UNION ALL
-    SELECT [v.database, v.name], v.version, [v.database, v.name[:36] || '_archived_' || v.id], min(taker.version)
-    FROM (FROM versions SEMI JOIN departed USING (id) QUALIFY row_number() OVER (PARTITION BY id ORDER BY version DESC) = 1) v
-    JOIN versions taker ON taker.database = v.database AND taker.name = v.name AND taker.version > v.version GROUP BY v.database, v.name, v.version, v.id),
+    SELECT [database, name], {epoch: taken_at.epoch, ts: taken_at.ts - 1}, [database, name[:36] || '_archived_' || id], taken_at FROM departed),
 owners AS (SELECT *, unnest(physical_ids) AS physical_id FROM versions),
 last_owners AS (FROM owners QUALIFY row_number() OVER (PARTITION BY id, physical_id ORDER BY epoch DESC, ts DESC, sequence DESC) = 1),
 paths AS (

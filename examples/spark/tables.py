@@ -57,7 +57,7 @@ class Definition:
 
     @property
     def version(self) -> Version:
-        return int(self.marker["epoch"]), int(self.marker["schema"]["ts"])
+        return version_of(self.marker)
 
     @property
     def column_ids(self) -> set[int]:
@@ -84,8 +84,8 @@ class Place:
         self.is_archive = any("archive" in m for m in self.markers)
         self.files: dict[str, list[File]] = defaultdict(list)
         self.definitions: list[Definition] = []
-        # Whether each table that is gone has only left the subscription, and when that was last said.
-        self.departed: dict[str, tuple[Version, bool]] = {}
+        # When each table was said to have only left the subscription.
+        self.departures: dict[str, list[Version]] = defaultdict(list)
         parts = self._follow_chains()
         self.tables = {name_of(t): t for tables in parts for t in tables.values() if "name" in t}
         # Some parts have come to a change of these tables, and others have not.
@@ -111,9 +111,8 @@ class Place:
                     latest[marker["part"], table["id"]] = definition
                     self.definitions.append(definition)
                     written_by.update(dict.fromkeys(table["physical_ids"], definition))
-                else:
-                    said = Definition(marker, table, None).version, table.get("departed", False)
-                    self.departed[table["id"]] = max(said, self.departed.get(table["id"], said))
+                elif table.get("departed"):
+                    self.departures[table["id"]].append(version_of(marker))
             for file in (file for file in marker["files"] if not is_emptied(marker, file)):
                 physical_id = file["physical_id"]
                 self.files[physical_id].append(File(f"{self.path}/{file['path']}", physical_id, marker, written_by[physical_id]))
@@ -126,24 +125,25 @@ class Place:
             found["/".join(path.split("/")[-3:])].append(without_source(json.loads(line)))
         return found
 
-    def _find_moves(self) -> dict[Name, list[tuple[Version, Version, Name]]]:
-        """Returns, for each name in order, up to which version its files move, when they do, and where.
+    def _find_moves(self) -> tuple[dict[Name, list[tuple[Version, Version, Name]]], set[str]]:
+        """Returns, for each name in order, up to which version its files move, when they do, and where. Also the tables that are set aside.
 
         A rename takes along all the files that the former name has, and so does a departed table once another takes its name.
         """
         moves: dict[Name, list[tuple[Version, Version, Name]]] = defaultdict(list)
-        last: dict[str, Definition] = {}
-        versions: dict[Name, list[Version]] = defaultdict(list)
-        for d in sorted(self.definitions, key=lambda d: d.version):
-            last[d.table["id"]] = d
-            versions[name_of(d.table)].append(d.version)
-            if d.marker["part"] == 0 and d.former and name_of(d.former.table) != name_of(d.table) and d.former.version < d.version:
-                moves[name_of(d.former.table)].append((d.former.version, d.version, name_of(d.table)))
-        for d in (last[number] for number, (_, departed) in self.departed.items() if departed and number in last):
+        holders: dict[Name, Definition] = {}
+        departed: set[str] = set()
+        unseen = [version_of(m) for m in self.markers if m.get("schema", {}).get("unseen")]
+        for d in (d for d in self.definitions if d.marker["part"] == 0):
             database, name = name_of(d.table)
-            if taken := next((version for version in versions[database, name] if version > d.version), None):
-                moves[database, name].append((d.version, taken, (database, f"{name[:36]}_archived_{d.table['id']}")))
-        return {name: sorted(steps) for name, steps in moves.items()}
+            if d.former and name_of(d.former.table) != (database, name) and d.former.version < d.version:
+                moves[name_of(d.former.table)].append((d.former.version, d.version, (database, name)))
+            holder, holders[database, name] = holders.get((database, name), d), d
+            number = holder.table["id"]
+            if number != d.table["id"] and any(holder.version < version <= d.version for version in self.departures[number] + unseen):
+                moves[database, name].append(((d.version[0], d.version[1] - 1), d.version, (database, f"{name[:36]}_archived_{number}")))
+                departed.add(number)
+        return {name: sorted(steps) for name, steps in moves.items()}, departed
 
     def _group_archive(self) -> dict[Name, list[tuple[Version, Json, list[File]]]]:
         """Returns each name's files by their version and the definition that they are read by, the newest first.
@@ -160,7 +160,7 @@ class Place:
             last.update({(d.table["id"], physical_id): d for physical_id in d.table["physical_ids"]})
             for physical_id in d.table.get("reloaded", []):
                 reloads[physical_id].append(d)
-        moves = self._find_moves()
+        moves, departed = self._find_moves()
 
         @cache
         def was_skipped(table_id: str, physical_id: str) -> bool:
@@ -168,7 +168,7 @@ class Place:
             owner = last[table_id, physical_id]
             later = (d for d in by_id_or_name[table_id] + by_id_or_name[name_of(owner.table)] if d.version > owner.version)
             (epoch, _), whole = min(((d.version, d.marker["schema"]["whole"]) for d in later), default=(owner.version, False))
-            return bool(whole) and epoch > owner.version[0] and not (table_id in self.departed and self.departed[table_id][1])
+            return bool(whole) and epoch > owner.version[0] and table_id not in departed
 
         groups: dict[tuple[Name, Version, bool, int], tuple[Json, list[File]]] = {}
         for file in (file for files in self.files.values() for file in files):
@@ -264,6 +264,10 @@ class Place:
 
 def first_of_each(rows: DataFrame, key: str, *order: Column) -> DataFrame:
     return rows.withColumn(RANK, F.row_number().over(Window.partitionBy(key).orderBy(*order))).where(F.col(RANK) == 1).drop(RANK)
+
+
+def version_of(marker: Json) -> Version:
+    return int(marker["epoch"]), int(marker["schema"]["ts"])
 
 
 def name_of(table: Json) -> Name:

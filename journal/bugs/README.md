@@ -540,6 +540,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A Kafka archive had every row twice once its key's records got another form](widened-key-leaves-kafka-twins.md)
 - [Setting a Kafka archive's rows aside repeated withheld values in the live topic](rotation-repeats-withheld-values.md)
 - [A replay from before wider rules replaced values that only a Kafka archive had](replay-erases-widened-records.md)
 - [A Kafka archive's DDL messages failed on the rows that it had kept](archive-messages-fail-at-kept-rows.md)

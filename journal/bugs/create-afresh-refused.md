@@ -12,6 +12,7 @@ A table's rows are replaced as with `adopt=true`. A folder loses no file. Its ch
 **What failed.** Two earlier fixes went by the name alone. In trials, a namesake put its rows into a live owner's chain, and a staging cluster's deleted a live table's rows. The ledger came later, and the store was all that was then missing.
 Having each part clear its own keys was weighed, and dropped: a part that is added later also has no marker of its own, and would clear rows that nothing brings again.
 
-**Limit.** A place that no writer of this release has opened names no store, and still refuses, with its remedy.
+**Limits.** If the former subscription claims its name back, its sink stops at the later one's files, and says how to go on. An independent model-run test found that it first said only to empty the place.
+A place that no writer of this release has opened names no store, and still refuses, with its remedy.
 
 **Test.** `sinks.TestASubscriptionThatIsCreatedAfreshTakesItsFormerPlace`, with a second store that is refused, and `files.TestOnlyALaterNamesakeOfTheSameStoreAndShapeInheritsAPlace`.

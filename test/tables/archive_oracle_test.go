@@ -30,7 +30,8 @@ type purges struct {
 func (r *trial) beginPurges() *purges {
 	p := &purges{trial: r, byTable: map[string][]string{}}
 	if strings.HasPrefix(r.uri, "file:") { // The manual's reader takes Parquet.
-		r.ask("update", fmt.Sprintf("--sink 'file:%s-parquet?format=parquet&%s'", r.database, quick))
+		r.uri = fmt.Sprintf("file:%s-parquet?format=parquet&%s", r.database, quick)
+		r.ask("update", "--sink '"+r.uri+"'")
 		place := tableFolder(filepath.Join(r.dir, r.database+"-parquet"))
 		r.watermark, r.rows, r.backUp = place.watermark, func() []string { return place.linesInDuckDB(r) }, nil
 	}
@@ -191,6 +192,17 @@ func (r *trial) playDepartures() {
 	p.ask("seek", "--force --to now --snapshot")
 	p.ask("resume", "")
 	p.judge("a seek over a rotation")
+
+	p.purge("a")
+	p.judge("a delete")
+	p.ask("delete", "--force")
+	p.run(out("RENAME TABLE a TO out.later; CREATE TABLE a LIKE out.later; INSERT a (id, n) VALUES (505, 1)"))
+	uri := p.uri
+	if p.adopts() {
+		uri += "&adopt=true"
+	}
+	p.ask("create", fmt.Sprintf("--table '%s.*' --sink '%s' --skip delete", p.database, uri))
+	p.judge("a rotation between two subscriptions")
 }
 
 // playWithholding has the rules leave out the tracers' column.

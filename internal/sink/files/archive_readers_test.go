@@ -156,7 +156,38 @@ func TestTheRowsOfATablesFormerIDOutlastTheNextTableOfItsName(t *testing.T) {
 	listing.TS, listing.Departed = h.ts+1, map[int64]bool{4: true, 7: true}
 	must(t, h.w.Define(listing))
 	h.write(noted(8, 1, "new"))
-	h.expectFromBoth("older=1|kept,2|later", "out=1|new", "out_archived_4=1|left", "rotated=1|new", "skipped=1|new", "skipped_archived_7=1|passed")
+	h.flush()
+
+	h.w.Begin(3)
+	listing = sinktest.Listing(sinktest.Table(6, "older"), sinktest.Table(3, "rotated"), sinktest.Table(9, "out"), sinktest.Table(8, "skipped"))
+	listing.TS, listing.Unseen = h.ts+1, true
+	must(t, h.w.Define(listing))
+	h.write(noted(9, 1, "last"))
+	h.expectFromBoth("older=1|kept,2|later", "out=1|last", "out_archived_4=1|left", "out_archived_5=1|new", "rotated=1|new", "skipped=1|new", "skipped_archived_7=1|passed")
+}
+
+func TestAReplayLeavesADepartedTablesFilesAside(t *testing.T) {
+	t.Parallel()
+	first, truncated, next := sinktest.Table(1, "log"), sinktest.Table(2, "log"), sinktest.Table(3, "log")
+	h := newHistory(t, sinkkind.Skips{Truncate: true}, first)
+	h.write(noted(1, 1, "kept"))
+	h.ddl(truncation(first, truncated))
+	before := h.ts
+	for epoch := range uint64(2) {
+		h.departed = map[int64]bool{2: true}
+		h.ddl(&fairfeedv1.TableChange{Before: truncated, Emptied: true}, &fairfeedv1.TableChange{After: next})
+		h.write(noted(3, 1, "new"))
+		h.flush()
+		if h.ddl(rename(next, "renamed")); epoch == 0 {
+			h.flush()
+			h.w.Begin(2)
+			listing := sinktest.Listing(truncated)
+			listing.TS, h.ts = before, before
+			h.tracker.List(listing.Listed, true)
+			must(t, h.w.Define(listing))
+		}
+	}
+	h.expectFromBoth("log_archived_2=1|kept", "renamed=1|new")
 }
 
 func TestRowsWithNoKeyThatASkippedDDLHasMovedAreReadApart(t *testing.T) {

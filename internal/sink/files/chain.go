@@ -107,7 +107,9 @@ func (c chain) last(ctx context.Context, source destination.Source) (_ marker, s
 		if (owner{m.Subscription, m.SubscriptionID}).precedes(source) {
 			m.Position, m.ResumeTS, m.Watermark = nil, 0, 0
 		} else if err == nil && m.SubscriptionID != source.ID {
-			err = anothersPlace(m.Subscription)
+			if err = anothersPlace(m.Subscription); m.Subscription == source.Name {
+				err = fmt.Errorf("%w. That one is the later, so to go on here, resume it with --claim, or delete this one and create it again", err)
+			}
 		}
 		if err != nil {
 			return m, strays, err

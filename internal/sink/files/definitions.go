@@ -24,6 +24,8 @@ type markerSchema struct {
 	TS uint64 `json:"ts,string"`
 	// Whole says that Files have every table, and not only those that have changed.
 	Whole bool `json:"whole"`
+	// Unseen says that an archive's follows DDLs which nobody has seen, so that any table which it lacks may have departed.
+	Unseen bool `json:"unseen,omitempty"`
 	// Files have a definition on each line. In the marker, those of many tables would make it too large.
 	Files []listed `json:"files"`
 }
@@ -145,5 +147,6 @@ func (w *writer) storeDefinitions(steps []destination.Schema, reloaded map[int64
 	}
 	err = lines.end(err)
 	w.next.Schema = &markerSchema{TS: ts, Whole: steps[0].Listed != nil, Files: stored.Files}
+	w.next.Schema.Unseen = steps[0].Unseen || w.inherits && w.last.SubscriptionID != w.part.ID && w.part.Number == 0 && w.part.Skips.Any()
 	return err
 }

@@ -114,7 +114,7 @@ func (t *tableWriter) Define(s destination.Schema) error {
 			t.noteReloaded(schema.Emptied(c))
 		}
 	}
-	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes, Departed: s.Departed})
+	t.decoder, t.defined = s.Decoder, append(t.defined, destination.Schema{TS: s.TS, Listed: s.Listed, Changes: s.Changes, Departed: s.Departed, Unseen: s.Unseen})
 	all, voided := t.part.Voided(s)
 	if len(all) > 0 { // Readers look for that timestamp in every part.
 		t.voidedTS = s.TS

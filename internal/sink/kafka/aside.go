@@ -34,6 +34,7 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		return nil
 	}
 	online, renamed, removed, lost := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}, map[addressed.Name][]int64{}
+	rekeyed := map[int64]bool{}
 	for _, c := range s.Changes {
 		online[c.Before.GetId()] = c.OnlineChange
 		for _, id := range schema.Removed(c) {
@@ -46,10 +47,13 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		if t != nil && t.Id == held.TableID && t.FullName() != entry.Name && !online[t.Id] {
 			renamed[t.Id] = true
 		}
+		if t != nil && t.FullName() == entry.Name && !w.tables.IsAhead(entry.Entry) && !w.keepsKeys(t, held, entry.Address) {
+			rekeyed[t.Id] = true
+		}
 		if !removed[id] && !w.tables.IsAhead(entry.Entry) && (t == nil || t.FullName() != entry.Name) {
 			lost[entry.Name] = append(lost[entry.Name], id)
 		}
-		if held.LeftIn == "" && (renamed[held.TableID] || s.Departed[held.TableID] || s.Unseen && t == nil) {
+		if held.LeftIn == "" && (renamed[held.TableID] || s.Departed[held.TableID] || t == nil && (s.Unseen || entry.SubscriptionID != w.part.ID)) {
 			held.LeftIn = entry.Topic
 			w.putSpread(entry.Name, held)
 		}
@@ -58,7 +62,8 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		t := w.tables.ByID[id]
 		var moving keys.Set
 		switch held := w.register.spreads[t.FullName()]; {
-		case held.TableID != 0 && held.TableID != t.Id && (held.LeftIn != "" || renamed[t.Id]), s.Listed != nil && w.replaysNarrower(t.Table.Table):
+		case held.TableID != 0 && held.TableID != t.Id && (held.LeftIn != "" || renamed[t.Id]),
+			held.TableID == t.Id && rekeyed[t.Id], s.Listed != nil && w.replaysNarrower(t.Table.Table):
 			moving = keys.Set{keys.Everything}
 		case t.KeyColumns == nil: // Rows that get other ids come again under other keys.
 			moving = row.Ranges(lost[t.FullName()])
@@ -72,10 +77,24 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 	return nil
 }
 
+// keepsKeys reports whether t's records are sure to replace those that were written under a former address.
+func (w *tableWriter) keepsKeys(t *table, held spread, former string) bool {
+	first, _, found := held.find(t)
+	if former == t.Address || !found || held.Address != former || w.registry != nil {
+		return former == t.Address
+	}
+	protocol := w.protocolOf(w.register.topics[t.topic])
+	return (&table{Table: addressed.Describe(first)}).keyForm(protocol) == t.keyForm(protocol)
+}
+
 // moveAside takes the rows of some of the store's keys from t's name. The next writer finishes it, since the spreads change last.
 func (w *tableWriter) moveAside(t *table, moving keys.Set) error {
 	from, held := w.topicsNamed([]string{t.topic}), w.register.spreads[t.FullName()]
 	if err := w.lookFor(from); err != nil || !w.isIntact(from[0]) {
+		return err
+	}
+	held.Used = true
+	if _, err := w.nextSpread(held, t); err != nil { // It would stop the sink after the deletes.
 		return err
 	}
 	a, err := w.provideAside(t, held.TableID)
@@ -89,7 +108,7 @@ func (w *tableWriter) moveAside(t *table, moving keys.Set) error {
 	w.register.vacated[a.topic.name] = w.tables.TS
 	w.putSpread(nameOf(a.to), spread{TableID: held.TableID, LeftIn: a.topic.name})
 	if moving[0] == keys.Everything {
-		held.TableID, held.LeftIn, held.Used = 0, "", true
+		held.TableID, held.LeftIn = 0, ""
 		w.putSpread(t.FullName(), held)
 	}
 	if err := w.commit(); err != nil {
@@ -158,4 +177,14 @@ func (w *tableWriter) findLeft(changes []*fairfeedv1.TableChange) (topics []stri
 		}
 	}
 	return topics
+}
+
+// followsAnother reports whether a list is the first since a former subscription's. Nobody has seen the DDLs between the two.
+func (w *tableWriter) followsAnother() bool {
+	for id, entry := range w.register.tables {
+		if entry.SubscriptionID != w.part.ID && (entry.Subscription == w.part.Name || w.tables.ByID[id] != nil) {
+			return true
+		}
+	}
+	return false
 }

@@ -118,12 +118,15 @@ func TestAReplayFromBeforeWiderRulesSetsAnArchivesRowsAside(t *testing.T) {
 	f.expectMessages("t_archived_5", "INSERT t_archived_5 1=wid")
 }
 
-func TestAfterLostHistoryAnyOtherTableMayHaveTakenAName(t *testing.T) {
+func TestAfterLostHistoryOrAnotherSubscriptionAnyOtherTableMayHaveTakenAName(t *testing.T) {
 	f := newFixture(t)
 	w := f.openTables("{table}?", asArchive)
 	must(t, w.list(newDefinition(5, "t")), w.deliver(edit(5, 1, "", "1=a")))
 	must(t, w.Define(destination.Schema{TS: 9, Lead: true, Listed: []*fairfeedv1.Table{newDefinition(6, "t")}, Unseen: true}))
 	f.expectMessages("t_archived_5", "INSERT t_archived_5 1=a")
+	must(t, w.deliver(edit(6, 1, "", "1=b")))
+	must(t, f.openTables("{table}?", asArchive, owing(7), func(part *destination.Part) { part.ID++ }).list(newDefinition(7, "t")))
+	f.expectMessages("t_archived_6", "INSERT t_archived_6 1=b")
 }
 
 func TestALiveTopicGetsNoValueAgainThatMayHaveBeenWithheld(t *testing.T) {
@@ -150,4 +153,20 @@ func TestANameThatHasHadAnotherKeyIsStillSetAside(t *testing.T) {
 		t.Fatal("nothing was set aside")
 	}
 	f.expectMessages("t_archived_6", "INSERT t_archived_6 1=a")
+}
+
+func TestAnArchiveSetsAsideTheRowsWhoseKeysGetAnotherForm(t *testing.T) {
+	for query, moves := range map[string]bool{"protocol=canal-json": false, "protocol=debezium": true} {
+		t.Run(query, func(t *testing.T) {
+			f, before, after := newFixture(t), newDefinition(5, "t"), newDefinition(5, "t")
+			before.Columns[0].Type, after.Columns[0].Type = fairfeedv1.Column_INT, fairfeedv1.Column_BIGINT
+			w := f.openTables("{table}?"+query, asArchive)
+			must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")))
+			must(t, w.Define(destination.Schema{TS: 9, Lead: true, Changes: []*fairfeedv1.TableChange{{Before: before, After: after, Emptied: true, Snapshot: true}}}))
+			must(t, w.deliver(edit(5, 1, "", "1=a")))
+			if _, moved := w.register.topics[f.prefix+"t_archived_5"]; moved != moves || len(f.compacted("t")) != 1 {
+				t.Errorf("the topic has %d rows, and one aside: %t", len(f.compacted("t")), moved)
+			}
+		})
+	}
 }

@@ -65,6 +65,7 @@ func (w *tableWriter) Define(s destination.Schema) error {
 			return err
 		}
 		if s.Listed != nil {
+			s.Unseen = s.Unseen || w.followsAnother()
 			if err := w.matchList(step, s); err != nil {
 				return err
 			}

@@ -54,7 +54,8 @@ func (p *postgres) prepare(ctx context.Context, conn *link, source destination.S
 	case !adopts:
 		return nil, false, destination.Permanentf("it holds the rows of another subscription, which is or was named %.128q; %s", parts[0].Subscription, adoptRemedy)
 	case source.ID != 0 && source.ID < parts[0].SubscriptionID: // or two that adopt would take it from each other for ever
-		return nil, false, destination.Permanentf("it holds the rows of a later subscription, which is or was named %.128q; choose another table", parts[0].Subscription)
+		return nil, false, destination.Permanentf("it holds the rows of a later subscription, which is or was named %.128q; "+
+			"resume that with --claim, or delete this one and create it again, or choose another table", parts[0].Subscription)
 	}
 	return nil, adopts, p.table.adopt(ctx, conn, adopts)
 }

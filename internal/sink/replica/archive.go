@@ -84,7 +84,8 @@ func (w *writer) wasSwappedOut(t *Table) bool {
 // spare amends the alteration of a table that keeps its rows. next is a.next without the sink's new widenings.
 func (w *writer) spare(old, next *Table, source *fairfeedv1.Table, a *alteration) {
 	_, truncated := w.removals.tables[old.ID]
-	if a.setsAside = truncated || w.unfit[source.Id] || !w.fits(old, next, a.reshaped); a.setsAside {
+	mayHaveDeparted := old.Inherited && w.reloads(source) // Nobody has seen the DDLs between two subscriptions.
+	if a.setsAside = truncated || mayHaveDeparted || w.unfit[source.Id] || !w.fits(old, next, a.reshaped); a.setsAside {
 		a.empty = true
 		return
 	}
