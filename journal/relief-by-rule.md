@@ -38,8 +38,19 @@ The first rewrite only gave each penalty a clock, and failed 20 days of 100. The
 | A thin path shows no limit, so three or four reliefs each took a part | A puller that is slow again keeps half at most, with no wait |
 | A puller that was catching up was relieved again | It is not, if it will be fresh in 20 s |
 
-Of 10,000 days, none ends with a puller overloaded, and **30 still fail**. In five a key moves after the minute (seeds 326, 512, 919, 1247 and 2160). In the like days that were traced, a share came back to one weak puller, whose relief then tried another.
-In 25 there are more recuts than the model's own limit allows. In the one traced, the load took over nine tenths of all that the pullers had, and two weak ones were tried in turn every half minute. The tests play the first 50 days.
+That left 30 days of 10,000 failing, and later changes made it 9 of 2,000. A second round traced each, with the model unchanged:
+
+| What the model showed | Change |
+|---|---|
+| A puller that was over capacity needed three recuts, since its own use made all keys look cheap | Its share is bounded by what keys cost the pullers that have room. One that fails a try goes straight back |
+| At nine tenths of all capacity, weak pullers were tried in turn for ever | Bounds are dropped only if the load does not fit at all, and only while recuts average under one in 20 s |
+| A share came back, and 30 s passed before the search for an even load used it | It is used at once |
+| That search gave a tenth of a share to a puller that had been left less | The least share takes no keys |
+| A sliver was the fullest thing in the cluster, caused recuts that helped nobody, and reset the others' counts | A sliver counts for nothing, and the merging of slices favours the larger share |
+
+**Days 0 to 9,999 are now clean.**
+In 1,600 days, of which those with two or three pullers were played, keys spent 6% less time on an overloaded puller, and there were 10% fewer plans.
+The order of a map decides some ties, so a seed does not always play the same day. The tests play the first 50, and some that have failed.
 
 ## Campaigns
 
@@ -61,6 +72,9 @@ Seeds 79101 to 79115 ran three at a time, on four cores of a machine at a load o
 | Each resource can be asked alone whether the load fits | It fitted each and not both. Failures rose from 9 days in 1,000 to 15 |
 | A puller that gains needs no relief | One gained 1% a second for 100 s, beside an idle one |
 | Stored shares can stand in for limits that have lapsed | Failures rose from about 6 days in 1,500 to 13 |
+| A try should give only what the load needs | No better than a whole share, and it needed more code |
+| Tries should be 40 s apart | A recovered puller then waited too long: 8 days of 1,600 failed, where 6 had |
+| A recut that takes nothing from a strained puller is useless | Emptying a third puller was sometimes the step that let the next one help |
 | A failed try should wait three times as long, as a stream's does | Not built: a puller that had really recovered would then idle for minutes. So while the load does not fit, tries repeat |
 
 ## For whoever makes a hand-over keep the log

@@ -293,7 +293,11 @@ func (d *day) String() string {
 }
 
 func TestAMinuteAfterTheLoadFitsNoPullerIsOverloadedAndNoKeyMoves(t *testing.T) {
-	for seed := *firstDay; seed < *firstDay+*days; seed++ {
+	seeds := []uint64{413, 453, 512, 758, 919, 1140, 1187, 1453, 1545, 2695, 3666, 3691, 4434, 7300, 8445, 8912} // Some rule has failed each.
+	for seed := range *days {
+		seeds = append(seeds, *firstDay+seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			d := newDay(seed)

@@ -55,6 +55,8 @@ type relief struct {
 	// settling is for how many more checks the last move may be the cause or the cure, and givers the pullers that it relieves.
 	settling int
 	givers   []string
+	// paidUntil runs ahead by boundStands with each recut. No bound is dropped before then, or failed tries would move keys without pause.
+	paidUntil time.Time
 }
 
 // history is what relief remembers of one puller.
@@ -144,9 +146,11 @@ func (r *relief) decide(c check, s state) (_ state, relieved []string) {
 		r.settling, r.givers = strainedChecks, s.live.Givers(current)
 	}
 	strained, overloaded := r.observe(c)
-	s.shares = r.restore(c, s)
+	restored := r.restore(c, s)
+	raised := !maps.Equal(restored, s.shares) && c.health.steady(c.roster)
+	s.shares = restored
 	rested := r.rested(c, s.shares)
-	if len(strained) == 0 && (moving || len(rested) == 0) {
+	if len(strained) == 0 && (moving || len(rested) == 0 && !raised) {
 		return s, nil
 	}
 	weigh := c.measure(current)
@@ -158,19 +162,23 @@ func (r *relief) decide(c check, s state) (_ state, relieved []string) {
 		delete(s.shares, addr)
 	}
 	if len(strained) == 0 {
-		if plan := layout.Even(current, serving, layout.Resource{Weights: weigh(layout.AllWork), Shares: s.shares}); !plan.Equal(current) {
+		work := weigh(layout.AllWork)
+		if _, excess := current.Excess(work, serving, s.shares); excess == 0 && len(rested) == 0 {
+			return s, nil
+		}
+		if plan := layout.Even(current, serving, layout.Resource{Weights: work, Shares: s.shares}); !plan.Equal(current) {
 			s.seats, s.plan = serving, plan
 		}
 		return s, nil
 	}
-	for _, h := range r.pullers {
-		h.checks = 0
+	for _, addr := range strained {
+		r.pullers[addr].checks = 0
 	}
 	resources, suffice := r.resources(c, current, weigh, c.now.Add(-r.forget))
 	if len(resources) == 0 { // It is short of memory, which no recut weighs.
 		return s, nil
 	}
-	if overloaded && layout.Joint(resources).Fullness(serving) > layout.MaxPeakAfter { // Only work can show that a puller has recovered.
+	if overloaded && layout.Joint(resources).Fullness(serving) > 1 && !c.now.Before(r.paidUntil) { // Only work can show that a puller has recovered.
 		resources, suffice = r.resources(c, current, weigh, c.now.Add(-boundStands))
 	}
 	for _, addr := range strained {
@@ -178,13 +186,16 @@ func (r *relief) decide(c check, s state) (_ state, relieved []string) {
 			r.pullers[addr].penalty = bound{resources[0].Shares.Of(addr), c.now}
 		}
 	}
-	if !suffice || len(resources) == 0 {
+	movable := current.Movable(weigh(layout.AllWork))
+	if !suffice || len(resources) == 0 || !slices.ContainsFunc(strained, func(addr string) bool { return movable[addr] > 0 }) {
 		return s, nil
 	}
 	plan := layout.Even(current, serving, resources...)
 	if plan.Equal(current) {
 		return s, nil
 	}
+	credit := 2 * time.Duration(len(serving)) * boundStands // A fault of each puller costs about two recuts.
+	r.paidUntil = c.now.Add(max(r.paidUntil.Sub(c.now), -credit) + boundStands)
 	// The shares that are kept make that plan look even to the search for an even load.
 	s.seats, s.plan, s.shares = serving, plan, plan.Shares(weigh(layout.AllWork), serving)
 	return s, strained
@@ -228,7 +239,9 @@ func (r *relief) observe(c check) (strained []string, overloaded bool) {
 			h.delay = max(c.health[addr].Delay, health.Margin)
 		}
 		switch {
-		case r.settling > 0 && (!slow || slices.Contains(r.givers, addr)):
+		case r.settling > 0 && slices.Contains(r.givers, addr):
+			h.checks, h.calmSince = 0, c.now
+		case r.settling > 0 && !slow:
 			h.checks = 0
 		case h.overCapacity():
 			strained, h.checks, h.calmSince = append(strained, addr), h.checks+1, c.now
@@ -333,11 +346,18 @@ func (r *relief) resources(c check, current layout.Layout, weigh scale, since ti
 		resource := current.Measured(weigh(costs[kind]), usage)
 		owned, slice := current.Owned(resource.Weights), resource.Weights.Total()/float64(layout.WantedSlices(len(r.pullers)))
 		for addr, h := range r.pullers {
-			switch penalty := h.penalty.since(since); {
+			penalty := h.penalty.since(since)
+			if r.onlySlow(c, addr) { // Only a calm puller is tried.
+				penalty = h.penalty.since(c.now.Add(-r.forget))
+			}
+			switch {
 			case owned[addr] < slice && (kind.In(h.room).GetOverCapacity() || kind == capacity.CPU && r.onlySlow(c, addr)):
 				resource.Shares[addr] = min(resource.Shares[addr], owned[addr]*(1-layout.ReliefShare)) // A quarter of so little could not be moved.
 			case kind == capacity.CPU && penalty > 0 && r.onlySlow(c, addr): // Nothing shows by how much the last relief fell short.
 				resource.Shares[addr] = min(resource.Shares[addr], owned[addr]/2)
+				if c.now.Sub(h.penalty.shown) >= boundStands { // It has failed a try, and goes straight back.
+					resource.Shares[addr] = min(resource.Shares[addr], penalty)
+				}
 			case kind == capacity.CPU && penalty > 0:
 				resource.Shares[addr] = min(resource.Shares[addr], max(penalty, owned[addr]))
 			}

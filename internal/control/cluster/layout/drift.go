@@ -33,10 +33,8 @@ func (d *Drift) Observe(plan Layout, samples []Sample, pullers []string, shares 
 	for _, s := range samples {
 		shards += float64(s.Shards)
 	}
-	work := new(Profile).WithLoad(samples, plan)
-	busiest, peak := plan.Peak(work, shares)
-	mean := work.Total() / shares.sum(pullers)
-	if peak < max(overloadShare*mean, mean+minExcess) {
+	busiest, excess := plan.Excess(new(Profile).WithLoad(samples, plan), pullers, shares)
+	if excess == 0 {
 		*d = Drift{}
 		return false
 	}
@@ -45,7 +43,16 @@ func (d *Drift) Observe(plan Layout, samples []Sample, pullers []string, shares 
 	}
 	d.overloaded, d.shards = busiest, shards
 	d.checks++
-	excess := (peak/mean - 1) / (overloadShare - 1)
 	d.evidence += excess * excess
 	return d.checks >= leastChecks && (d.evidence >= lastingChecks || guessed && d.checks >= guessChecks)
+}
+
+// Excess returns the busiest owner and by how much it is overloaded, as a multiple of the least that counts. That is 0 if it is not.
+func (l Layout) Excess(work *Profile, pullers []string, shares Shares) (busiest string, excess float64) {
+	busiest, peak := l.Peak(work, shares)
+	mean := work.Total() / shares.sum(pullers)
+	if peak < max(overloadShare*mean, mean+minExcess) {
+		return busiest, 0
+	}
+	return busiest, (peak/mean - 1) / (overloadShare - 1)
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// MaxPeakAfter is the part of the peak that a recut may leave, unless it raises the room by minRoomGain.
+// maxPeakAfter is the part of the peak that a recut may leave, unless it raises the room by minRoomGain.
 // No recut helps a hot spot that cannot be split, so none is made.
-const MaxPeakAfter, minRoomGain = 0.9, 0.4
+const maxPeakAfter, minRoomGain = 0.9, 0.4
 
 // Resource is something that the owners of slices use up: by how much for each key, and how much each has.
 type Resource struct {
@@ -20,20 +20,25 @@ type Usage struct{ Use, Limit float64 }
 
 // Measured returns a resource that the pullers use so under l. Its shares are the weights that would fill them.
 // A puller's use for each unit of weight comes from its own figures, which show wide rows, gateways' streams and a slow
-// processor. The cluster's mean is mixed in for a puller that owns next to nothing, and counts equally once one is
-// over capacity, since what that one needs is then a guess. But one that is full has room for no more than it owns.
+// processor. The usual cost is mixed in for a puller that owns next to nothing. It also bounds the share of one that is
+// over capacity, since what that one needs is a guess. One that is full has room for no more than it owns.
 func (l Layout) Measured(weights *Profile, usage map[string]Usage) Resource {
-	meanUse, mixed := 1e-9, 0.1 // a resource that nobody uses has room for any weight, but not an infinite one
-	for _, u := range usage {
-		meanUse += u.Use / float64(len(usage))
-		if u.Use > u.Limit {
-			mixed = 1
+	owned, shares := l.Owned(weights), Shares{}
+	mixed := 0.1 * weights.Total() / float64(len(usage))
+	all, use, weight := 1e-9, 0.0, 0.0 // a resource that nobody uses has room for any weight, but not an infinite one
+	for puller, u := range usage {
+		if all += u.Use; u.Use < u.Limit {
+			use, weight = use+u.Use, weight+owned[puller]
 		}
 	}
-	owned, meanOwned, shares := l.Owned(weights), weights.Total()/float64(len(usage)), Shares{}
+	cost := all / weights.Total()
+	if weight > mixed { // Only those with room show all that their keys need.
+		cost = max(cost, use/weight)
+	}
 	for puller, u := range usage {
-		shares[puller] = u.Limit * (owned[puller] + mixed*meanOwned) / (u.Use + mixed*meanUse)
-		if u.Use >= u.Limit {
+		if u.Use > u.Limit {
+			shares[puller] = u.Limit * min(owned[puller]/u.Use, 1/cost)
+		} else if shares[puller] = u.Limit * (owned[puller] + mixed) / (u.Use + mixed*cost); u.Use == u.Limit {
 			shares[puller] = min(shares[puller], owned[puller])
 		}
 	}
@@ -61,7 +66,7 @@ func Joint(resources []Resource) Resource {
 func Even(plan Layout, pullers []string, resources ...Resource) Layout {
 	before := plan.fullness(resources)
 	peak := func(l Layout) float64 { return slices.Max(slices.Collect(maps.Values(l.fullness(resources)))) }
-	enough := MaxPeakAfter * peak(plan)
+	enough := maxPeakAfter * peak(plan)
 	if room := 1 - peak(plan); room > 0 { // on a link that is nine tenths full, a twentieth is half of what a newcomer gets
 		enough = max(enough, peak(plan)-minRoomGain*room)
 	}
@@ -73,8 +78,8 @@ func Even(plan Layout, pullers []string, resources ...Resource) Layout {
 	for _, r := range guides {
 		next := Rebalance(plan, r.Weights, pullers, r.Shares)
 		after := next.fullness(resources)
-		helped := slices.ContainsFunc(pullers, func(p string) bool { return before[p] > 1 && after[p] <= MaxPeakAfter*before[p] })
-		harmed := slices.ContainsFunc(pullers, func(p string) bool { return after[p] > max(before[p], MaxPeakAfter) })
+		helped := slices.ContainsFunc(pullers, func(p string) bool { return before[p] > 1 && after[p] <= maxPeakAfter*before[p] })
+		harmed := slices.ContainsFunc(pullers, func(p string) bool { return after[p] > max(before[p], maxPeakAfter) })
 		if peak(next) <= enough || helped && !harmed {
 			candidates = append(candidates, next)
 		}
@@ -89,9 +94,16 @@ func Even(plan Layout, pullers []string, resources ...Resource) Layout {
 func (l Layout) fullness(resources []Resource) map[string]float64 {
 	fullest := map[string]float64{l[0].Pullers[0]: 0}
 	for _, r := range resources {
-		for puller, owned := range l.Owned(r.Weights) {
+		for puller, owned := range l.Movable(r.Weights) {
 			fullest[puller] = max(fullest[puller], owned/r.Shares.Of(puller))
 		}
 	}
 	return fullest
+}
+
+// Movable is Owned, less the pullers that have only a sliver, which is too small to give away.
+func (l Layout) Movable(weights *Profile) map[string]float64 {
+	owned, sliver := l.Owned(weights), minGainShare*weights.Total()/float64(len(l.Pullers()))
+	maps.DeleteFunc(owned, func(_ string, weight float64) bool { return weight < sliver })
+	return owned
 }

@@ -100,7 +100,8 @@ func (d *draft) mergeSlivers() {
 			}
 			return min(d.weight(i-1), d.weight(i))
 		})
-		if d.weight(i) > d.weight(i-1) {
+		claim := func(i int) float64 { return d.weight(i) * d.shares.Of(d.Layout[i].Pullers[0]) } // A weak puller is given no sliver.
+		if claim(i) > claim(i-1) {
 			d.Layout[i-1].Pullers = d.Layout[i].Pullers
 		}
 		d.Layout = slices.Delete(d.Layout, i, i+1)
@@ -113,11 +114,15 @@ func (d *draft) mergeSlivers() {
 func (d *draft) levelOwners() {
 	mean, perShare := d.mean(), d.weights.Total()/d.shares.sum(d.pullers)
 	due := func(p string) float64 { return perShare * d.shares.Of(p) }
+	takers := slices.DeleteFunc(slices.Clone(d.pullers), func(p string) bool { return d.shares.Of(p) == minShare })
+	if len(takers) == 0 {
+		takers = d.pullers
+	}
 	for donors := d.pullers; len(donors) > 0 && mean > 0; {
 		owned := d.Owned(d.weights)
 		fullness := func(p string) float64 { return owned[p] / due(p) }
 		donor := least(donors, func(p string) float64 { return -fullness(p) })
-		taker := least(d.pullers, func(p string) float64 { return owned[p] - due(p) }) // The emptiest may have room for no gift.
+		taker := least(takers, func(p string) float64 { return owned[p] - due(p) }) // The emptiest may have room for no gift.
 		if fullness(donor) <= 1 || fullness(taker) >= 1 || fullness(donor) <= highShare && fullness(taker) >= lowShare {
 			return
 		}

@@ -5,7 +5,7 @@ import "slices"
 const (
 	// ReliefShare is what a puller that is over capacity is taken to have room for, of the work that it owns.
 	ReliefShare = 0.75
-	// minShare is the least that any puller is given.
+	// minShare stands for any share up to it, so a puller that has it is given no more keys.
 	minShare = 0.1
 	// With fewer than fewestHeirs, one would inherit all that another had.
 	fewestHeirs = 3
