@@ -540,6 +540,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Kafka and webhooks
 
+- [A table that was renamed back had its deleted rows again in a Kafka archive](rename-back-revives-deleted-rows.md)
 - [A Kafka archive had every row twice once its key's records got another form](widened-key-leaves-kafka-twins.md)
 - [Setting a Kafka archive's rows aside repeated withheld values in the live topic](rotation-repeats-withheld-values.md)
 - [A replay from before wider rules replaced values that only a Kafka archive had](replay-erases-widened-records.md)

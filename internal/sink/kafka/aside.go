@@ -65,6 +65,12 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		case held.TableID != 0 && held.TableID != t.Id && (held.LeftIn != "" || renamed[t.Id]),
 			held.TableID == t.Id && rekeyed[t.Id], s.Listed != nil && w.replaysNarrower(t.Table.Table):
 			moving = keys.Set{keys.Everything}
+		case held.TableID == t.Id && held.LeftIn != "" && w.missedDeletes(t):
+			if moving = (keys.Set{keys.Everything}); s.Listed != nil {
+				if err := w.secure(schema.PhysicalIDs(t.Table.Table)); err != nil {
+					return err
+				}
+			}
 		case t.KeyColumns == nil: // Rows that get other ids come again under other keys.
 			moving = row.Ranges(lost[t.FullName()])
 		}
@@ -75,6 +81,14 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		}
 	}
 	return nil
+}
+
+// missedDeletes reports whether t returns to a name under which its rows have not had the deletes that the archive follows.
+func (w *tableWriter) missedDeletes(t *table) bool {
+	return !w.part.Skips.Delete && !slices.ContainsFunc(schema.PhysicalIDs(t.Table.Table), func(id int64) bool {
+		entry := w.register.tables[id]
+		return entry.Name == t.FullName() || w.tables.IsAhead(entry.Entry)
+	})
 }
 
 // keepsKeys reports whether t's records are sure to replace those that were written under a former address.
