@@ -6,10 +6,14 @@
 
 **Cause.** A catch-up takes a slot of its node, and waits there for all that its stream has queued. The ordinary stream's catch-ups had every slot.
 
-**Fix.** While any subscription is `high`, an ordinary stream with over 2 MiB queued at its node has one catch-up at a time.
+**Fix.** While any subscription is `high`, an ordinary stream that has had over 2 MiB queued at its node within a minute has one catch-up at a time, unless one has just taken under 2 s.
 The test is of bytes and not of delay: a puller that is late for want of CPU often has no queue at the node, and may have thousands of shards to register.
-A first fix went by the present queue alone. The same test then broke the streams with a larger burst, and the new ones, which had no queue yet, took every slot with long catch-ups. So the limit lasts for a minute, or until a catch-up has been quick.
 
-**Cost.** Such a stream's own shards recover more slowly until its queue has gone. As many late pullers as a node has slots can still take them all.
+| What was tried first | How another test broke it |
+|---|---|
+| The present queue alone | A larger burst broke the streams, and the new ones, which had no queue yet, took every slot |
+| A shard that was put off slept for a second, and each late message renewed the limit | One small `high` subscription slowed all recoveries on a slightly late stream to one a second. The status blamed a route |
+
+**Cost.** Such a stream's own shards recover more slowly. As many late pullers as a node has slots can still take them all.
 
 **Test.** `feed.TestAStreamWithAQueueLeavesItsNodesSlotsToHighShards`.

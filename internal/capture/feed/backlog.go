@@ -126,7 +126,7 @@ func (n *node) limitBacklogLocked(ts uint64) {
 	bytes := n.backlog.rate(n.shards.count()) * tso.Sub(now, n.backlog.reachedTS).Seconds()
 	n.queued[n.stream/highStream].Store(int64(bytes))
 	if bytes > longCatchUpBytes {
-		n.jammedAt = time.Now()
+		n.jam.queuedAt = time.Now()
 	}
 	other := float64(n.queued[1-n.stream/highStream].Load()) // Of a node's two streams, the one that has more queued ends.
 	if bytes >= other && reasonToEnd(queuedAtNode{bytes + other, n.feed.slots.FeedShare(n.id)}) == endBacklog {

@@ -41,33 +41,17 @@ func (d *drain) reached(ts, now uint64) {
 
 func (d *drain) underWay(now uint64) bool { return now < d.untilTS }
 
-// putOffLocked gives back the slot of s, which asks for another later, if its catch-up would only keep others from the node.
-//
-// Beside high subscriptions, a stream that is jammed has one catch-up at a time, since each may last as long as a burst.
+// putOffLocked gives back the slot of s, which asks for another a tick later. It declines if a leg waits for s.
 func (n *node) putOffLocked(s *shard) bool {
-	draining, jammed := n.drain.underWay(n.feed.estimatedNow()), !s.high && n.catchUps > 0 && time.Since(n.jammedAt) < quietCatchUp
-	if !draining && !jammed {
-		return false
-	}
 	n.lockFeed()
 	defer n.feed.mu.Unlock()
-	pause := tickInterval
-	if jammed && len(n.feed.placement.high) > 0 {
-		pause = retryBackoff.Max
-	} else if !draining || n.feed.watchedLocked(s) {
-		return false
+	for w := range n.feed.watches {
+		if w.ranges.Overlaps(s.Span()) {
+			return false
+		}
 	}
 	n.feed.interruptLocked(s)
 	s.attempt.hinted = true
-	n.feed.backOffLocked(s, time.Now().Add(pause))
+	n.feed.backOffLocked(s, time.Now().Add(tickInterval))
 	return true
-}
-
-func (f *Feed) watchedLocked(s *shard) bool {
-	for w := range f.watches {
-		if w.ranges.Overlaps(s.Span()) {
-			return true
-		}
-	}
-	return false
 }

@@ -106,12 +106,14 @@ func playJam(t *testing.T, breaks bool) {
 		if ordinary.catchUps != 1 {
 			t.Fatalf("%d catch-ups are under way", ordinary.catchUps)
 		}
-		for range 3 {
-			r.initializeAll()
-			r.passRouting(retryBackoff.Max + tickInterval)
-		}
-		if ordinary.shards.count() < len(busy) {
-			t.Errorf("after a quick catch-up, %d shards are registered", ordinary.shards.count())
+		r.pass(drainJump)
+		for _, want := range []int{1, len(busy) - 2} { // The first is slow, and the second quick.
+			r.send(r.table.InState(keys.Set{keys.Everything}, catchingUp)[0].route, initialized)
+			r.gather(new(release))
+			r.settle()
+			if ordinary.catchUps != want {
+				t.Fatalf("%d catch-ups are under way, want %d", ordinary.catchUps, want)
+			}
 		}
 	})
 }
