@@ -174,7 +174,7 @@ func TestAnArchiveSetsAsideTheRowsWhoseKeysGetAnotherForm(t *testing.T) {
 func TestATableThatIsRenamedBackFindsNoRowThatItHasDeletedSince(t *testing.T) {
 	f, a, b := newFixture(t), newDefinition(5, "a"), newDefinition(5, "b")
 	w := f.openTables("{table}?", func(part *destination.Part) { part.Skips.Drop = true })
-	must(t, w.list(a), w.deliver(edit(5, 1, "", "1=x")), w.replace(a, b), w.deliver(edit(5, 1, "", "1=x"), edit(5, 1, "1=x", "")), w.replace(b, a))
+	must(t, w.list(a), w.deliver(edit(5, 1, "", "1=x")), w.replace(a, b), w.deliver(edit(5, 1, "", "1=x")), w.deliver(edit(5, 1, "1=x", "")), w.replace(b, a))
 	if left := f.compacted("a", "b"); len(left) > 0 {
 		t.Errorf("the table's names have %d rows", len(left))
 	}
