@@ -6,4 +6,6 @@
 
 **Fix.** It has the flags for all of that DDL's tables. A refusal may still ask about later DDLs, which the stream has not reached, or about a column.
 
-**Test.** `view.TestTheRemedyForAFlashbackAnswersForAllOfItsTables`.
+**Wrong guess.** Giving only the first table's reason. A second test followed such a remedy, and so admitted an excluded table that the same `RENAME` had swapped in. Each other reason is now given too. And for over 40 tables it had advised a wildcard, which is refused.
+
+**Tests.** `view.TestTheRemedyForAFlashbackAnswersForAllOfItsTables` and `TestAStopGivesTheReasonOfEachTableThatItWouldSend`.

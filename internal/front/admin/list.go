@@ -76,7 +76,7 @@ func (s *Service) listForChange(ctx context.Context, change *catalog.Change, con
 		return nil, invalidIf(err)
 	}
 	change.List, change.ListDiffers, change.ListAdds = resolved.List, resolved.Differs, resolved.AddsTables
-	change.ListAdmits, change.ListRolls, change.ListWithholds = resolved.Admits, resolved.Turns && !command.IsExact, resolved.Withholds
+	change.ListAdmits, change.ListRolls, change.ListWithholds = resolved.Admits, resolved.Turns && !command.IsExact, resolved.MayWithhold
 	listed := listChange(rules, resolved)
 	if resolved.Withholds {
 		listed.Kept = keptBy(sub.Options().Sink)

@@ -107,6 +107,7 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	if c.Replaced {
 		from(before, asRestored, "it was ")
 	}
+	mayBeUncleaned := c.Replaced && r.list.formerSelf(c.After).GetWidenedTs() != 0
 	switch {
 	case before.table == nil && c.Snapshot, c.Replaced && !within(schema.PhysicalIDs(c.After), schema.PhysicalIDs(c.Before)):
 		unknown = "a RECOVER, a flashback or a restore has brought it rows"
@@ -115,7 +116,7 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 		}
 	case c.Replaced && r.withholds && m.regainsColumn(): // No command has seen it, so none has said that it would be sent.
 		unknown = "a flashback has brought back a column that it had lost"
-	case c.Replaced && r.withholds && r.list.formerSelf(c.After).GetWidenedTs() != 0: // It may have been cleaned for that.
+	case mayBeUncleaned:
 		unknown = "a flashback may have brought back values from before a change admitted them"
 	case before.table == nil:
 	case before.name == m.byName.name && m.byName.sent && !before.sent && isToolsTable(before.name):
@@ -138,7 +139,7 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 			unknown = m.source + ", which is not sent"
 		}
 	}
-	if unknown != "" && (r.withholds || hasWaited) {
+	if unknown != "" && (r.withholds || hasWaited || mayBeUncleaned) {
 		entry.Waits = unknown
 	} else if before.allowed && before.testsOthersIn(c.After) {
 		entry.Waits = conditionMoved
@@ -283,7 +284,7 @@ func (r *Rules) Check(step Step) error {
 		if q, isQuestion := errors.AsType[*question](err); isQuestion && first == nil {
 			first, stop = q, err
 		} else if isQuestion {
-			first.tables = append(first.tables, q.tables...)
+			first.add(q.tables[0], q.why)
 		} else {
 			stop = cmp.Or(stop, err)
 		}
@@ -295,8 +296,23 @@ func (r *Rules) Check(step Step) error {
 type question struct {
 	problem string
 	tables  []tableName
+	// why is the first one's reason, unless it is merely renamed. others has the reasons that differ from that.
+	why    string
+	others []string
 	// isInCopy says that the first is.
 	isInCopy bool
+}
+
+// add leaves out a table whose reason it has no room for, so that no answer is given unawares.
+func (q *question) add(name tableName, why string) {
+	const mostReasons = 8
+	if why != "" && why != q.why {
+		if len(q.others) == mostReasons {
+			return
+		}
+		q.others = append(q.others, fmt.Sprintf("; as for %s, %s", spell(name), why))
+	}
+	q.tables = append(q.tables, name)
 }
 
 func (q *question) Error() string {
@@ -310,12 +326,12 @@ func (q *question) Error() string {
 		them = fmt.Sprintf("all %d such tables", len(q.tables))
 	}
 	if len(q.tables) > mostNamed {
-		them += " (with a wildcard or a flag for the rest)"
+		them += " (a refusal names the rest, whose flags must be added to these)"
 	}
 	if q.isInCopy {
 		form = "%s; %s%s to keep %s, or %s to drop %[4]s"
 	}
-	return fmt.Sprintf(form, q.problem, remedy, strings.Join(keep, " "), them, strings.Join(drop, " "))
+	return fmt.Sprintf(form, q.problem+strings.Join(q.others, ""), remedy, strings.Join(keep, " "), them, strings.Join(drop, " "))
 }
 
 func renames(c *fairfeedv1.TableChange) bool {
@@ -336,7 +352,7 @@ func (m move) checkReveals() error {
 		if m.heir.entry.Waits == conditionMoved {
 			name = v.ruledAs()
 		}
-		return &question{problem: v.errorf("%s", m.heir.entry.Waits).Error(), tables: []tableName{name}}
+		return &question{problem: v.errorf("%s", m.heir.entry.Waits).Error(), tables: []tableName{name}, why: m.heir.entry.Waits}
 	case m.source != "" || len(v.revealedColumns(m.heir)) == 0:
 		return v.errorf("%s, so %s would no longer be left out; %s", cmp.Or(m.source, "it has another's rules"), what, v.bothOrWhole())
 	}
@@ -407,7 +423,8 @@ func (r *Rules) stopsAtSwap(m move) bool {
 
 func errSwapped(names ...tableName) error {
 	database, table := splitName(names[0])
-	return &question{problem: fmt.Sprintf("table %q.%q: another table has been swapped in under its name", database, table), tables: names}
+	const why = "another table has been swapped in under its name"
+	return &question{problem: fmt.Sprintf("table %q.%q: %s", database, table, why), tables: names, why: why}
 }
 
 // isMissed reports whether a copy would miss the table if that were no longer sent.
@@ -420,12 +437,12 @@ func (r *Rules) isShadow(m move) bool {
 }
 
 // errLeaves takes a table that was sent under one name, and is not under another. why may be empty.
-func errLeaves(from, to tableName, why string, others ...tableName) error {
+func errLeaves(from, to tableName, why string) *question {
 	if why == "" && from == to {
 		why = "it has the name of a tool's copy of a withheld table, and no longer the id with which it was listed"
 	}
 	problem := fmt.Sprintf("the table %s would be dropped from the copy, since %s", spell(from), cmp.Or(why, "it is renamed to "+spell(to)))
-	return &question{problem, append([]tableName{to}, others...), true}
+	return &question{problem: problem, tables: []tableName{to}, why: why, isInCopy: true}
 }
 
 // Amend has a change of a whole table replace its rows, if the narrowed ones may be others after it. It scans no table that waits.

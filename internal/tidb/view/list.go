@@ -16,6 +16,7 @@ import (
 
 	catalogv1 "github.com/fairfeed/fairfeed/api/fairfeed/catalog/v1"
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/schema"
 )
 
 const (
@@ -245,7 +246,7 @@ func (r *Rules) entryOf(table *fairfeedv1.Table) *catalogv1.ListedTable {
 	entry := terms(cmp.Or(own, noEntry))
 	entry.Waits = cmp.Or(entry.Waits, original.Waits)
 	// Only its id tells a leftover from a table that was created under such a name, and may have any rows.
-	entry.IsLeftover = entry.IsLeftover || original.Id == table.Id && leftover.MatchString(name)
+	entry.IsLeftover = entry.IsLeftover && isAsRecorded(table, own) || leftover.MatchString(name) && isAsRecorded(table, original)
 	entry.ColumnsOf, entry.WhereOf = union(entry.ColumnsOf, original.ColumnsOf), union(entry.WhereOf, original.WhereOf)
 	for _, alias := range original.Aliases {
 		addAlias(entry, alias.Column, alias.As)
@@ -304,6 +305,15 @@ func (v view) testsAsRecorded(table *fairfeedv1.Table) bool {
 			return had.Id == column.Id && strings.EqualFold(had.Name, column.Name)
 		})
 	})
+}
+
+// isAsRecorded reports whether a table has an entry's id, no other partition, and has at most either gained or lost columns.
+func isAsRecorded(table *fairfeedv1.Table, entry *catalogv1.ListedTable) bool {
+	was := recorded(entry)
+	lacks := func(a, b *fairfeedv1.Table) bool {
+		return slices.ContainsFunc(b.Columns, func(column *fairfeedv1.Column) bool { return !hasColumn(a, column, asRestored) })
+	}
+	return table.Id == was.Id && within(schema.PhysicalIDs(table), schema.PhysicalIDs(was)) && (!lacks(table, was) || !lacks(was, table))
 }
 
 // recorded returns the table that an entry has recorded.

@@ -289,3 +289,23 @@ func TestTheRemedyForAFlashbackAnswersForAllOfItsTables(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopGivesTheReasonOfEachTableThatItWouldSend(t *testing.T) {
+	steps := stepsOf("> 1 t a, > 2 u b, > 3 cards c; 1 t a > 1 v a, 2 u b > 2 yard.u b, 3 cards c > 3 u c")
+	_, refusal := played("||!shop.cards", steps, "1 ")
+	for _, err := range []error{must(played("||!shop.cards", steps[:1])).Check(steps[1]), refusal} {
+		if !strings.Contains(fmt.Sprint(err), "it was shop.cards, which is not sent") {
+			t.Errorf("it gives %v", err)
+		}
+	}
+}
+
+func TestAChangeMayWithholdWhatIsYetToCome(t *testing.T) {
+	trail := TrailOf(stepsOf("> 1 t a")[0], Step{TS: 2})
+	former := must(resolve(specOf("||!shop.x*|*.*"), Command{}, trail[0]()))
+	for rules, may := range map[string]bool{"||!shop.x*;!shop.y*|*.*": true, "!tax*||!shop.x*|*.*": true, "||!shop.x*": true, "||!shop.x*;yard.*|*.*": false} {
+		if must(must(Propose(specOf(rules))).Resolve(trail, Command{Former: former, CheckedTS: 1})).MayWithhold != may {
+			t.Errorf("for %q, that is not %t", rules, may)
+		}
+	}
+}

@@ -603,6 +603,7 @@ func (m *model) checkCommand(given Spec, former modelRules, inherited []string) 
 					other, isOurs := strings.CutPrefix(line, was.fullName()+" as ")
 					return isOurs && slices.Contains(former.withholds(place{table: other, column: column, tenant: tenant}), "column")
 				})
+				isInherited = isInherited || slices.Contains(former.withholds(place{table: was.fullName(), column: column, tenant: tenant}), "column")
 				if had[value] && shown[value] && !m.isSecret(value, ts) && !isInherited && m.flashbackTS <= m.observedTS && !m.spec.DropsRenamed {
 					m.owed[[2]uint64{ts, uint64(value)}] = true
 				}

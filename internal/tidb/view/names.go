@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -66,7 +65,13 @@ func (r *Rules) originalOf(name tableName) tableName {
 	isKnown := func(original tableName) bool {
 		return (r.list.byName[original].GetListed() || len(r.plain[original]) > 0) && fits(original)
 	}
-	return cmp.Or(findOriginal(name, isKnown), findOriginal(name, fits))
+	hasRules := func(original tableName) bool { return !within(r.named(original), r.named(name)) && fits(original) }
+	for _, test := range []func(tableName) bool{isKnown, hasRules, fits} {
+		if original := findOriginal(name, test); original != "" {
+			return original
+		}
+	}
+	return ""
 }
 
 // findOriginal takes the name of a tool's table, and returns the first that it may stand for and that fits, or "".

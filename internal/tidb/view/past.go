@@ -356,6 +356,7 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 	for _, column := range own.allColumns() {
 		name := strings.ToLower(column.Name)
 		isGone := isBlind && f.heir.table != nil && (v.guessed == nil || len(f.heir.leftOut()) > 0) && f.names[name] == "" && slices.Contains(v.table.Columns, column)
+		isGone = isGone || narrows && v.until != 0 && len(f.mayBe[name]) == 0 && s.barredColumns(v)[name] && !own.lists(name)
 		if (f.hidden[name] || isGone || guessed[name] != "") && !slices.Contains(p.hides, name) {
 			hidden[name] = name
 		}
@@ -378,12 +379,34 @@ func (s *resolver) narrow(v *version, p verdict, named view, narrows, isBlind bo
 		lack(someRows + spell(named.name))
 	}
 	isVouched := f.heir.table != nil && (!isTools || f.heir.name == named.name) && (!s.isBlind || f.keepsRows) ||
-		named.verdict().table == tableAllowed && (!s.isBlind || p.since >= s.trustedTS && v.guessed.GetWaits() == "")
+		named.verdict().table == tableAllowed && (f.heir.table != nil || !s.withholdsAnew(v.previous, named.name)) && (!s.isBlind || p.since >= s.trustedTS && v.guessed.GetWaits() == "")
 	if v.until != 0 && (narrows || s.isBlind) && (!isVouched || s.copies.hasGone(s.rules, s.rules.held(v.table, &p), f.heir.table)) {
 		p.table = tableUnseen
 		lack(spell(named.name))
 	}
 	return p
+}
+
+// barredColumns returns those of v that the command newly excludes, by a name that they have or have had on the trail.
+func (s *resolver) barredColumns(v *version) map[string]bool {
+	if v.barred != nil {
+		return v.barred
+	}
+	v.barred = make(map[string]bool)
+	was, is := s.Former.byName(v.table), s.rules.byName(v.table)
+	for _, name := range columnNames(v.table) {
+		if is.excludes(name) && !was.excludes(name) {
+			v.barred[name] = true
+		}
+	}
+	if v.previous != nil && len(s.barredColumns(v.previous)) > 0 {
+		for origin, column := range origins(v.previous.table, v.table, asAltered) {
+			if v.previous.barred[strings.ToLower(origin.Name)] {
+				v.barred[strings.ToLower(column.Name)] = true
+			}
+		}
+	}
+	return v.barred
 }
 
 // lacks returns what verdicts leave out that no rule names, each with the time until which they do.

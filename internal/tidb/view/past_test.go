@@ -114,6 +114,8 @@ func TestWhatAStreamSendsOfThePast(t *testing.T) {
 			"!b", "> 1 t id a b; 1 t id a b > 1 t id a x; > 2 _t_new id a x; 2 _t_new id a x > 2 _t_new id x a; " +
 				"1 t id a x > 1 _t_old id a x, 2 _t_new id x a > 2 t id x a; 1 _t_old id a x >", []string{"1 ", "7 !b||shop.t"}, "t(id a)", "",
 		},
+		"a column is renamed and dropped": {"", "> 1 t a b; 1 t a b > 1 t a x; 1 t a x > 1 t a", []string{"1 !b"}, "t(a)", "shop.t.x"},
+		"a table is renamed and dropped":  {"", "> 1 t a, > 2 v id e; 1 t a > 1 u a b c; 1 u a b c >", []string{"1 ||!shop.t|*.*"}, "v(id e)", "shop.u"},
 		"a renamed secret of a dropped table": {
 			"!b", "> 1 t a b; 1 t a b > 1 t a x; 1 t a x >; > 2 v id e", []string{"1 ", "4 !b, !e*"}, "t(a)", "",
 		},
@@ -207,26 +209,28 @@ func TestOrdinaryDDLOfATableWithAToolsNameStopsNoStream(t *testing.T) {
 	)
 	// The first rules have sent all the tables, so the command lists them.
 	for name, c := range map[string]struct{ first, tables, rules, later, want string }{
-		"truncated":                           {"", tables, "||!shop.tmp*", "2 _t_new y > 4 _t_new y", "_load_new(z) _t_new(y) t(a b)"},
-		"altered and truncated":               {"", tables, "||!shop.tmp*", "3 _load_new z > 3 _load_new z x; 3 _load_new z x > 4 _load_new z x", "_load_new(z x) _t_new(y) t(a b)"},
-		"made anew":                           {"", tables, "||!shop.tmp*", "3 _load_new z >; > 4 _load_new x", "_load_new(x) _t_new(y) t(a b)"},
-		"named beside an exclusion":           {"", tables, "||!shop.l*;shop._load_new", "3 _load_new z > 4 _load_new z", "_load_new(z) _t_new(y) t(a b)"},
-		"a leftover is kept":                  {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a; 1 _t_del a > 1 kept a", "kept(a) t(a)"},
-		"with its secret":                     {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 kept a b", "stop"},
-		"a swap is undone":                    {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
-		"disguised as a leftover":             {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "2 cards c > 2 _t_del c; 2 _t_del c > 2 kept c", "stop"},
-		"created as a leftover":               {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "> 3 _t_del c; 3 _t_del c > 3 kept c", "stop"},
-		"a leftover with a timestamp is kept": {"", "> 1 t a b", "||!shop.x*|*.*", strings.ReplaceAll(swap+"1 _t_del a b > 1 kept a b", "_t_del", "_t_20270110200000_del"), "kept(a b) t(a b)"},
-		"a second leftover is kept":           {"", "> 1 t a b", "||!shop.x*|*.*", strings.ReplaceAll(swap+"1 _t_del a b > 1 kept a b", "_t_del", "__t_old"), "kept(a b) t(a b)"},
-		"only backups are admitted":           {"", "> 1 t a b", "||!shop.x*|shop.k*", swap + "1 _t_del a b > 1 kept a b", "kept(a b) t(a b)"},
-		"a listed table's swap is undone":     {"", "> 1 t a b", "shop.t: !b", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
-		"an unseen leftover":                  {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
-		"a leftover with a timestamp":         {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "_t_20270110200000_del") + "> 5 yard.w a", "t(a)"},
-		"a second leftover":                   {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 yard.w a", "t(a)"},
-		"a second shadow table":               {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_gho", "__t_new") + "> 5 yard.w a", "t(a)"},
-		"that of an admitted table":           {"", "> 1 t a b", "||!shop.x*|shop.*", "> 4 u c; > 5 __u_new c; 4 u c > 4 _u_old c, 5 __u_new c > 5 u c", "t(a b) u(c)"},
-		"that of an excluded table":           {"", "> 1 t a b", "||!shop.t|*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 u c", "u(c)"},
-		"that one, truncated":                 {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
+		"truncated":                                {"", tables, "||!shop.tmp*", "2 _t_new y > 4 _t_new y", "_load_new(z) _t_new(y) t(a b)"},
+		"altered and truncated":                    {"", tables, "||!shop.tmp*", "3 _load_new z > 3 _load_new z x; 3 _load_new z x > 4 _load_new z x", "_load_new(z x) _t_new(y) t(a b)"},
+		"made anew":                                {"", tables, "||!shop.tmp*", "3 _load_new z >; > 4 _load_new x", "_load_new(x) _t_new(y) t(a b)"},
+		"named beside an exclusion":                {"", tables, "||!shop.l*;shop._load_new", "3 _load_new z > 4 _load_new z", "_load_new(z) _t_new(y) t(a b)"},
+		"a leftover is kept":                       {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a; 1 _t_del a > 1 kept a", "kept(a) t(a)"},
+		"with its secret":                          {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 kept a b", "stop"},
+		"a swap is undone":                         {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "4 t a b > 4 _t_old a b, 1 _t_del a b > 1 t a b", "t(a)"},
+		"disguised as a leftover":                  {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "2 cards c > 2 _t_del c; 2 _t_del c > 2 kept c", "stop"},
+		"created as a leftover":                    {"", "> 1 t a b, > 2 cards c", "||!shop.cards|*.*", "> 3 _t_del c; 3 _t_del c > 3 kept c", "stop"},
+		"a leftover with a timestamp is kept":      {"", "> 1 t a b", "||!shop.x*|*.*", strings.ReplaceAll(swap+"1 _t_del a b > 1 kept a b", "_t_del", "_t_20270110200000_del"), "kept(a b) t(a b)"},
+		"a second leftover is kept":                {"", "> 1 t a b", "||!shop.x*|*.*", strings.ReplaceAll(swap+"1 _t_del a b > 1 kept a b", "_t_del", "__t_old"), "kept(a b) t(a b)"},
+		"only backups are admitted":                {"", "> 1 t a b", "||!shop.x*|shop.k*", swap + "1 _t_del a b > 1 kept a b", "kept(a b) t(a b)"},
+		"a leftover's secret is renamed":           {"", "> 1 t a b", "shop.t: !b|||*.*", swap + "1 _t_del a b > 1 _t_del a x", "t(a)"},
+		"a leftover is recovered":                  {"", "> 1 t a b", "shop.t: !b", swap + "1 _t_del a b >; >> 1 _t_del a b", "t(a)"},
+		"an admitted table with a wildcard's rule": {"", "> 1 ua a b", "shop.u*: !b|||shop.*", "> 4 u a b; > 5 __u_new a b; 4 u a b > 4 _u_old a b, 5 __u_new a b > 5 u a b", "u(a) ua(a)"},
+		"an unseen leftover":                       {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 2 kept c", "stop"},
+		"a leftover with a timestamp":              {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "_t_20270110200000_del") + "> 5 yard.w a", "t(a)"},
+		"a second leftover":                        {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 yard.w a", "t(a)"},
+		"a second shadow table":                    {"", "> 1 t a b", "shop.t: !b|||*.*", strings.ReplaceAll(swap, "_t_gho", "__t_new") + "> 5 yard.w a", "t(a)"},
+		"that of an admitted table":                {"", "> 1 t a b", "||!shop.x*|shop.*", "> 4 u c; > 5 __u_new c; 4 u c > 4 _u_old c, 5 __u_new c > 5 u c", "t(a b) u(c)"},
+		"that of an excluded table":                {"", "> 1 t a b", "||!shop.t|*.*", strings.ReplaceAll(swap, "_t_del", "__t_old") + "> 5 u c", "u(c)"},
+		"that one, truncated":                      {"||!shop.x*", "> 1 t a b, > 2 _t_del c", "||!shop.x*|*.*", "2 _t_del c > 3 _t_del c", "t(a b)"},
 	} {
 		steps := stepsOf(c.tables + "; > 9 yard.v a; " + c.later) // The command comes at the second.
 		if got := copyAfter(must(played(c.first, steps[:1], "1 "+c.rules)), steps); got != c.want {
@@ -463,5 +467,8 @@ func TestAFlashbackStopsAtATableThatAChangeHasAdmitted(t *testing.T) {
 	rules := must(played("||!shop.x*", steps[:2], "2 ||!shop.x*;shop.u"))
 	if rules.Check(steps[3]) != nil || rules.Check(steps[4]) == nil {
 		t.Error("it must stop at just the admitted table")
+	}
+	if must(played("!b", stepsOf("> 1 t a b"), "1 |")).Check(steps[3]) == nil {
+		t.Error("it passes a table whose last rule has gone")
 	}
 }

@@ -48,8 +48,8 @@ type Resolution struct {
 	AddsTables, Admits bool
 	// Turns says that streams send more from the command on than before it.
 	Turns bool
-	// Withholds says that it leaves out something that was sent.
-	Withholds bool
+	// Withholds says that it leaves out something that was sent, and MayWithhold that the former rules may come to send more.
+	Withholds, MayWithhold bool
 	// HistoryLost says that the whole list must be confirmed: the trail begins after the position, or comes too late for a change.
 	HistoryLost bool
 }
@@ -80,7 +80,9 @@ type version struct {
 	isAnswered bool
 	// isWidened says that a change sends some of it that was withheld.
 	isWidened bool
-	fate      *fate
+	// These keep what fateOf and barredColumns have found.
+	fate   *fate
+	barred map[string]bool
 }
 
 // resolver makes the list of rules.
@@ -135,6 +137,7 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 	if err := cmp.Or(s.checkRenamed(), s.checkPast()); err != nil {
 		return Resolution{}, err
 	}
+	s.MayWithhold = s.Withholds || r.withholds && (s.narrows() || !within(s.Former.spec.NewTables, r.spec.NewTables))
 	l.isUpgraded = s.IsUpgraded || s.isSeek && s.Former.list.isUpgraded
 	known := s.Former.list.lacks()
 	for what, until := range l.lacks() {
@@ -347,7 +350,7 @@ func (s *resolver) recall(v *version) {
 		v.isTracked = len(self.Columns) > 0 || narrowsMore(self) || former.excludes(then.name)
 	}
 	switch {
-	case !former.withholds || former.excludes(now.name):
+	case !former.withholds || former.excludes(now.name) && !now.allowed:
 	case self == nil && !s.HistoryLost && former.permits(now.name): // It is new, or the list had no room for it.
 	case isSame && now.allowed && (former.list.recordedTS != 0 || s.HistoryLost && s.given != nil) && !then.testsAsRecorded(v.table):
 		if v.entry.Waits = conditionMoved; now.sent {
@@ -382,7 +385,7 @@ func (s *resolver) admit() error {
 		v.isTracked, v.isWidened = v.isTracked || was.sent, s.Former.withholds && is.allowed && is.reveals(was) != ""
 		v.isAnswered = is.sent && (v.stop.waits || len(v.stop.lenders) > 0) && s.names(was)
 		if !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost {
-			return errLeaves(v.lost, is.name, v.entry.Waits, s.lostBesides(v)...)
+			return s.withOthers(errLeaves(v.lost, is.name, v.entry.Waits), v)
 		}
 		questions = append(questions, s.unanswered(v, is)...)
 		if s.print(v, was, is); s.rules.Narrows() && is.sent && !s.isSeek {
@@ -431,13 +434,16 @@ func (s *resolver) print(v *version, was, is view) {
 	}
 }
 
-func (s *resolver) lostBesides(one *version) (names []tableName) {
-	for _, v := range s.last {
-		if v != one && v.lost != "" {
-			names = append(names, nameOf(v.table))
+// withOthers adds to the question about one table the others that a copy would lose. Those that the command names come last.
+func (s *resolver) withOthers(q *question, one *version) error {
+	for _, isNamed := range []bool{false, true} {
+		for _, v := range s.last {
+			if name := nameOf(v.table); v != one && v.lost != "" && s.givesByName(name) == isNamed {
+				q.add(name, v.followed.GetWaits())
+			}
 		}
 	}
-	return names
+	return q
 }
 
 // givesByName reports whether the command has a rule for that very table.
@@ -532,7 +538,7 @@ func (s *resolver) makeList(awaited []string) *list {
 			entry.WidenedTs = ts
 		}
 		switch delete(l.byName, v.name); {
-		case v.sent && r.withholds, r.excludes(v.name), v.leftoverOf != "", concerns && len(entry.Columns) > 0 && !isToolsTable(v.name),
+		case v.sent && r.withholds, r.excludes(v.name), v.leftoverOf != "", v.sent && entry.WidenedTs != 0, concerns && len(entry.Columns) > 0,
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):
 			l.byName[v.name] = entry
 		}

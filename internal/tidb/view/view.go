@@ -58,7 +58,7 @@ func (r *Rules) under(table *fairfeedv1.Table, entry *catalogv1.ListedTable) vie
 	case original == "" || entry.Waits != "":
 	case shadow.MatchString(v.name):
 		v.allowed, v.shadowOf = true, original
-	case entry.IsLeftover && r.withholds && !r.excludes(v.name):
+	case entry.IsLeftover && r.withholds && !r.excludes(v.name) && (len(r.spec.NewTables) > 0 || r.admits(original)):
 		v.allowed, v.leftoverOf = true, original
 	}
 	return r.narrow(v, r.named(v.ruledAs()))

@@ -159,7 +159,7 @@ type Claim struct {
 	RulesDigest []byte `protobuf:"bytes,40,opt,name=rules_digest,json=rulesDigest,proto3" json:"rules_digest,omitempty"`
 	// The last stamp at which a subscription of this name failed for a loss of the store's data, and whether it has yet to be sought.
 	LossStamp uint64 `protobuf:"varint,41,opt,name=loss_stamp,json=lossStamp,proto3" json:"loss_stamp,omitempty"`
-	// The epoch of the subscription's last change that withheld something which it had sent.
+	// The epoch of the last change under this name that may have withheld something.
 	WithheldEpoch uint64 `protobuf:"varint,60,opt,name=withheld_epoch,json=withheldEpoch,proto3" json:"withheld_epoch,omitempty"`
 	Lost          bool   `protobuf:"varint,42,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The latest first.

@@ -38,7 +38,7 @@ type Change struct {
 	// ListAdds says that the list has tables which were not sent.
 	// ListAdmits says that some of those were waiting, and ListRolls that no snapshot from before the change may stand for their rows.
 	ListAdds, ListAdmits, ListRolls bool
-	// ListWithholds says that it leaves out something that was sent.
+	// ListWithholds says that it may leave out what the former rules would send.
 	ListWithholds bool
 	// IsUpgrade says that no operator has asked for it: it only lists the tables of an earlier release's rules.
 	IsUpgrade bool

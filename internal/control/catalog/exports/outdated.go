@@ -72,8 +72,8 @@ func (in *Import) Recall(known command.History, safepoint uint64) {
 func (in *Import) CheckUndoes(claim *catalogv1.Claim) error {
 	const remedy = "import a later export, or remove this entry and create it again, or give --claim to go back"
 	switch name, epoch := in.Exported.Name, in.Exported.Epoch; {
-	case in.IsMend || claim.GetSubscriptionId() != in.head.Id:
-	case claim.WithheldEpoch > epoch:
+	case in.IsMend:
+	case claim.GetWithheldEpoch() > epoch:
 		return fail.Refused("a change of subscription %q at %s has withheld data that this export would send again; %s", name, fail.DescribeTS(claim.WithheldEpoch), remedy)
 	case epoch != 0 && subscription.HasMovedSince(in.head, epoch, claim):
 		return fail.Refused("the sink of subscription %q has moved at %s, and this export would take it back to its former destination; %s",

@@ -308,13 +308,10 @@ func (o *Owner) swap(sub *subscription.Subscription, prior record, batch *writeB
 		CatalogId: o.ID(), Stamp: sub.Stamp(), SubscriptionId: sub.ID, RollbackTs: reg.rollbackTS(), Place: sub.Place(),
 		Keys: subscription.Covering(touched).Proto(), Outlined: subscription.KeyBytes(touched) > subscription.MaxFormerBytes, EverFollowed: subscription.Covering(touched.Union(sub.Shape.Editions.EverCleared())).Proto(),
 		RowsStamp: prior.GetRowsStamp(), Replays: prior.GetReplays(), Restarts: prior.GetRestarts(),
-		LossStamp: max(prior.GetLossStamp(), sub.Head.LossStamp), Lost: sub.Lost,
+		LossStamp: max(prior.GetLossStamp(), sub.Head.LossStamp), Lost: sub.Lost, WithheldEpoch: max(prior.GetWithheldEpoch(), sub.Head.WithheldEpoch),
 	}
 	if next.Terms, _ = subscription.WithTermsOf(sub.Head, prior.GetTerms()); sub.AskedStamp() != next.Stamp {
 		next.AskedStamp = sub.AskedStamp()
-	}
-	if next.WithheldEpoch = sub.Head.WithheldEpoch; prior.GetSubscriptionId() == sub.ID {
-		next.WithheldEpoch = max(next.WithheldEpoch, prior.WithheldEpoch)
 	}
 	rulesTook, rulesBrought := sub.RulesSince(prior.GetStamp())
 	if sub.WantsRows() || rulesBrought {
