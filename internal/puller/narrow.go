@@ -28,7 +28,7 @@ func (p *Puller) narrowing(ctx context.Context, plan *pullerv1.Plan) (*pipeline.
 			return nil, err
 		}
 	}
-	if err = p.tables.CheckUpTo(ctx, sub, n.Rules, plan.Reader, plan.ResumeTs); err == nil && len(sub.Rules().Where) > 0 {
+	if err = p.tables.CheckUpTo(ctx, sub, n.Rules, plan.Reader, plan.ResumeTs); err == nil && sub.TestsRows() {
 		n.ComparesBytes, err = p.tables.ComparesBytes(ctx, plan.ResumeTs)
 	}
 	return n, err

@@ -264,6 +264,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### What a copy is owed
 
+- [After the last condition was removed, a consumer that lagged missed deletes](removed-condition-loses-deletes.md)
 - [A table that had left the rules and come back was admitted with no rows](strayed-table-is-admitted-empty.md)
 - [A list of columns was accepted, and then stopped a stream at an earlier primary key](list-of-columns-stops-at-earlier-key.md)
 - [Ordinary DDL of a table with a tool's name stopped a subscription that withholds](tools-names-stop-ordinary-ddl.md)

@@ -16,6 +16,9 @@
 | 300,377,871 and 300,399,557 | A column or a table was renamed and then dropped. A new rule for its first name left a replay its values under the second | A narrowing only went backwards | What has gone is judged by its earlier names too |
 | 300,436,991 | An answer sent a leftover's withheld column, whose name had been exchanged | The list recorded no columns of a tool's table | It does |
 | 300,453,367 | A seek over lost history passed a shadow table whose columns had exchanged their names | `!shop._*` made it count as excluded, so it was not compared | It waits |
+| 300,527,372 | gh-ost on a subtracted table stopped the stream | A wildcard had sent an earlier `_users_del`, whose name was then listed | The command asks about that name too |
+| 300,579,649 | A table's changes between a stop and its answer were missing, with no word | Two swaps behind the stop looked like a tool's, so the answer was another table's | The command and the status name whatever is left out so |
+| 300,601,179 | A command hid a column of a listed `_a_new` that streams had sent | It gave that table a shadow's terms | A listed name gets none |
 | | pt-online-schema-change's `__t_new` stopped at the swap, if `t` was only admitted | It was taken for the shadow of `_t` | It belongs to the name that has rules, and passes if both have the same |
 
 **What still stops.** A listed tool's name that gets a new id, if a DDL has since narrowed its original or made it wait, or if the last release listed it. And a tool's run on a table with a name of over 59 characters, whose cut names can stand for several tables.

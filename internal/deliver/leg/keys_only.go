@@ -9,7 +9,7 @@ import (
 // keysThatSuffice returns those whose values the leg's snapshot need not read.
 func (l *leg) keysThatSuffice() keys.Set {
 	switch sub := l.sub.Load(); {
-	case !sub.KeysOnly || len(sub.Rules().Where) > 0: // A rename can bring any table under a condition.
+	case !sub.KeysOnly || sub.TestsRows(): // A rename can bring any table under a condition.
 		return nil
 	case len(sub.Tables) == 0:
 		return keys.Set{keys.Everything}

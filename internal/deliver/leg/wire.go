@@ -22,7 +22,7 @@ func NeededPrevious(sub *catalog.Subscription) change.Previous {
 		return change.AllPrevious
 	}
 	sink, _ := sub.Sink() // A replica must know which unique values an update gives up.
-	if sub.AsksPreviousValues() || sink != "" || len(sub.Rules().Where) > 0 {
+	if sub.AsksPreviousValues() || sink != "" || sub.TestsRows() {
 		return change.AllPrevious
 	}
 	return change.DeletedRows

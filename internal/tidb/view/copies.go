@@ -125,7 +125,7 @@ func (f *copyFinder) hasGone(r *Rules, v view, heir *fairfeedv1.Table) bool {
 	return !r.singlesOut(v.name) && f.originalOf(v, false, heir) != nil
 }
 
-func (f *copyFinder) check(r, former *Rules) error {
+func (f *copyFinder) check(r, former *Rules, isUpgrade bool) error {
 	const remedy = "name it in a rule of its own: with --table or --add-table to send it, or after ! to leave it out"
 	for _, v := range f.unnamed {
 		if original := f.originalOf(v.view, v.isNew, nil); original != nil {
@@ -138,7 +138,7 @@ func (f *copyFinder) check(r, former *Rules) error {
 		if name := findOriginal(v.name, func(name tableName) bool {
 			original, isNarrowed := f.narrowed[name]
 			return isNarrowed && (!original.sent || !within(original.rules, v.rules)) ||
-				r.withholdsMoreOf(name, v.name) && (former.singlesOut(v.name) || !former.bars(name) && !former.withholdsMoreOf(name, v.name))
+				r.withholdsMoreOf(name, v.name) && (former.singlesOut(v.name) || !isUpgrade && !former.withholdsMoreOf(name, v.name))
 		}); name != "" {
 			return v.errorf("it has the name of a tool's copy of %s, and may have what is withheld there; %s", spell(name), remedy)
 		}

@@ -34,6 +34,13 @@ const (
 // IsMarked reports whether a stored list may withhold something, whatever its rules are, and the last release cannot read it.
 func IsMarked(list []byte) bool { return len(list) > 0 && list[0] >= lenientMark }
 
+// HasConditions reports whether a stored list may hold some of the past to a condition.
+func HasConditions(list []byte) bool {
+	stored := new(catalogv1.AllowList)
+	return IsMarked(list) && (decompress(list, stored) != nil || len(stored.Conditions) > 0 ||
+		slices.ContainsFunc(stored.Former, func(f *catalogv1.FormerList) bool { return len(f.Where)+len(f.List.GetConditions()) > 0 }))
+}
+
 // list is a decoded AllowList, whose fields say more.
 type list struct {
 	since, ts, commandTS, trustedTS, openTS, scansUntilTS, recordedTS uint64
@@ -261,9 +268,10 @@ func (r *Rules) withholdsOriginalOf(name tableName) bool {
 	}) != ""
 }
 
-// withholdsMoreOf reports whether the rules of one name withhold anything that those of another do not.
+// withholdsMoreOf reports whether the rules of one name leave out anything that those of another do not.
 func (r *Rules) withholdsMoreOf(name, other tableName) bool {
-	return r.excludes(name) || !within(only(r.named(name), (*rule).narrows), r.named(other))
+	isLeftOut := r.withholds && r.tables().Mentions(splitName(name)) && !r.tables().Matches(splitName(name))
+	return isLeftOut || !within(only(r.named(name), (*rule).narrows), r.named(other))
 }
 
 func union(a, b []string) []string {

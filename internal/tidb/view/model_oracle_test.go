@@ -600,10 +600,10 @@ func (m *model) checkCommand(given Spec, former modelRules, inherited []string) 
 			}
 			then.cells(func(column string, tenant, value int64) {
 				isInherited := slices.ContainsFunc(inherited, func(line string) bool {
-					other, isOurs := strings.CutPrefix(line, was.fullName()+" as ")
-					return isOurs && slices.Contains(former.withholds(place{table: other, column: column, tenant: tenant}), "column")
+					name, other, _ := strings.Cut(line, " as ")
+					return (name == was.fullName() || name == then.fullName()) && len(former.withholds(place{table: other, column: column, tenant: tenant})) > 0
 				})
-				isInherited = isInherited || slices.Contains(former.withholds(place{table: was.fullName(), column: column, tenant: tenant}), "column")
+				isInherited = isInherited || len(former.withholds(place{table: was.fullName(), column: column, tenant: tenant})) > 0
 				if had[value] && shown[value] && !m.isSecret(value, ts) && !isInherited && m.flashbackTS <= m.observedTS && !m.spec.DropsRenamed {
 					m.owed[[2]uint64{ts, uint64(value)}] = true
 				}

@@ -252,6 +252,9 @@ func (m *model) markFlashback() {
 	for _, v := range m.values {
 		v.movedTS = m.now()
 		v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted && !isNoticed[v] })
+		for i := 0; v.isDeleted && i < len(v.places); i++ { // It needs an answer, as a copy does.
+			v.places[i].copiedTo = cmp.Or(v.places[i].copiedTo, "a flashback")
+		}
 	}
 	for _, t := range m.tables() { // So are the copies, into a table that may have been listed since.
 		t.cells(func(_ string, _, value int64) {
@@ -517,7 +520,7 @@ func (m *model) command(given Spec, from uint64) error {
 	if isCalm {
 		sent = m.sending()
 	} else if m.rules != nil {
-		inherited = m.statusAt(m.observedTS).Inherited
+		inherited = slices.Concat(m.statusAt(m.observedTS).Inherited, m.statusAt(m.now()).Inherited)
 	}
 	if isSeek && !resolved.HistoryLost && len(resolved.NewlySent) > 0 {
 		m.failf("a seek sends more")
@@ -850,6 +853,10 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":             firstToolsSeed + 56391,
 		"a tool's name loses its rule":                            firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":         firstToolsSeed + 42916,
+		"a table is swapped out and back behind a stop":           firstToolsSeed + 579649,
+		"a listed shadow table's name is used again":              firstToolsSeed + 601179,
+		"a flashback renames a table whose last rule has gone":    firstToolsSeed + 603417,
+		"a subtracted table's leftover has a listed name":         firstToolsSeed + 527372,
 		"a column that a flashback drops has had a withheld name": firstToolsSeed + 377871,
 		"a dropped table has had a withheld name":                 firstToolsSeed + 399557,
 		"a leftover's columns exchange their names":               firstToolsSeed + 436991,

@@ -315,7 +315,10 @@ func (s *resolver) ownVerdict(v *version, ts uint64) (p verdict, isAnswered bool
 	if !was.allowed && was.past == nil && was.entry.Waits == "" && !former.withholds && ts >= former.list.openTS {
 		was.allowed = true // It was only not followed.
 	}
-	if p = was.verdict(); p.table == tableUnseen && s.givesByName(was.name) && s.named[was.name].until != 0 {
+	isUnanswered := v.stop.waits && !isAnswered && was.verdict().table != tableAllowed && s.fateOf(v).heir.sent
+	if p = was.verdict(); isUnanswered {
+		p.lacks = union(p.lacks, []string{spell(was.name)})
+	} else if p.table == tableUnseen && s.givesByName(was.name) && s.named[was.name].until != 0 {
 		p.table, p.lacks = tableAllowed, filter.Without(p.lacks, []string{spell(was.name)})
 		s.NewlySent = append(s.NewlySent, spell(was.name)+lastChanges)
 	}

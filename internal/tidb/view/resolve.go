@@ -293,7 +293,7 @@ func (s *resolver) inherit(v *version, m move) {
 		v.entry = terms(v.entry)
 		v.entry.Aliases = m.heir.entry.Aliases
 	}
-	mayBeShadow := m.before.table == nil && m.byName.leftoverOf == "" && !former.singlesOut(m.byName.name)
+	mayBeShadow := m.before.table == nil && m.byName.leftoverOf == "" && !m.byName.entry.Listed && !former.singlesOut(m.byName.name)
 	if original := s.named[former.originalOf(m.byName.name)]; original != nil && original.entry != nil && mayBeShadow {
 		v.entry = terms(v.entry) // The list may not have that table's terms under its name.
 		if former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied); !former.withholds && original.until == 0 {
@@ -401,7 +401,7 @@ func (s *resolver) admit() error {
 		s.copies.add(s.rules, was, is, s.Former.bars(is.name), true)
 	}
 	const mostAsked = 10 // One command must answer them all.
-	return cmp.Or(s.checkSwaps(), errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check(s.rules, s.Former))
+	return cmp.Or(s.checkSwaps(), errors.Join(questions[:min(len(questions), mostAsked)]...), s.copies.check(s.rules, s.Former, s.Former.AdmitsByOldRule() && !narrows))
 }
 
 // print notes what the command does to a present table.
@@ -454,8 +454,8 @@ func (s *resolver) givesByName(name tableName) bool {
 
 // names reports whether the command answers for a table: it has its name, replaces the condition that has moved, or ends all withholding.
 func (s *resolver) names(was view) bool {
-	if s.isSeek {
-		return false
+	if s.isSeek { // With no rule left, the list is soon forgotten. So no table can go on waiting.
+		return s.HistoryLost && !s.rules.hasRules()
 	}
 	isRetested := was.table != nil && was.entry.Waits == conditionMoved && !within(was.conditions(), s.rules.under(was.table, was.entry).conditions())
 	return s.givesByName(was.name) || isRetested || !s.rules.withholds

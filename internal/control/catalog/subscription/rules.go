@@ -32,6 +32,11 @@ func (s *Subscription) Rules() Rules {
 	return rules
 }
 
+// TestsRows reports whether a stream may meet a condition: a present one, or one that still holds for the past.
+func (s *Subscription) TestsRows() bool {
+	return len(s.Head.GetSpec().GetWhere()) > 0 || s.hadConditions != nil && s.hadConditions()
+}
+
 // RulesIn returns a head's, with their list.
 func RulesIn(head *catalogv1.Head) Rules {
 	rules := RulesOf(head.GetSpec())

@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,6 +31,7 @@ import (
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tidb/schema"
+	"github.com/fairfeed/fairfeed/internal/tidb/view"
 )
 
 // Subscription is one revision of a subscription. It never changes.
@@ -74,6 +76,8 @@ type Subscription struct {
 	Shape    *Shape
 	revision int64
 	outdated chan struct{}
+	// hadConditions reads its list.
+	hadConditions func() bool
 	// takeovers is empty unless the cache had an earlier revision.
 	takeovers []Takeover
 	// NewList is set by WithList.
@@ -112,6 +116,7 @@ func New(name string, head *catalogv1.Head, shape *Shape, revision int64) *Subsc
 		Paused:         head.Paused, ScanRowsPerSecond: head.ScanRowsPerSecond, Priority: head.Priority, Failure: head.Failure, Lost: head.Lost,
 		CreateTime: time.UnixMilli(head.CreateUnixMs), StartTime: tso.Time(head.AcceptTs), Census: shape.Census,
 		Learned: time.Now(), Head: head, Shape: shape, revision: revision, outdated: make(chan struct{}),
+		hadConditions: sync.OnceValue(func() bool { return view.HasConditions(head.AllowList) }),
 	}
 }
 
