@@ -89,6 +89,10 @@ Faults were planted by machine: one operand of a condition in the package is for
 
 An independent checker of clients' records assumes the former rule in four ways. It takes `!` before a pattern and a rule for all tables' columns or rows to withhold no table. So it expects new tables to come, takes a stop for a failure, and answers that with a seek, after which it still expects the table. Its seed 7512 lacked a table for just that reason: with `--renames=drop` and a condition, the table was renamed off the list and back, and then waited (`TestATableThatComesBackToTheListWaitsThroughASeek`). With `-` for `!`, `--new-tables '*.*'` and answers by `--add-table`, one run of that seed had no alarm about fairfeed.
 
+## No name is excused
+
+TODO
+
 ## What no rule can know
 
 TiDB records where a *table's* rows come from: its id, and its partitions'. It records nothing of where a *value* comes from. `INSERT INTO orders SELECT … FROM cards` gives the same feed as an application that writes those bytes.

@@ -10,6 +10,8 @@
 
 **Wrong guess.** That correcting the manual would do, since one `update` would mend it. The tester showed that the later folder is then lost for good.
 
+The first fix missed a sink that had been moved and then removed. One that was deleted and created elsewhere is another subscription, and is not asked about.
+
 **Not built.** Going on at the later destination. That needs its check, and a move, within the import.
 
 **Test.** `catalog.TestAnExportFromBeforeAMoveKeepsItsOwnDestinationsLastURI`.

@@ -19,6 +19,9 @@
 | 300,527,372 | gh-ost on a subtracted table stopped the stream | A wildcard had sent an earlier `_users_del`, whose name was then listed | The command asks about that name too |
 | 300,579,649 | A table's changes between a stop and its answer were missing, with no word | Two swaps behind the stop looked like a tool's, so the answer was another table's | The command and the status name whatever is left out so |
 | 300,601,179 | A command hid a column of a listed `_a_new` that streams had sent | It gave that table a shadow's terms | A listed name gets none |
+| 300,613,588 | An answer sent, from the stop, a column that is generated from a withheld one | It passed for a renamed column | What an answer frees is checked for that |
+| 300,721,363 | An answer sent a withheld column from the stop, whose name a tool had exchanged | The original was excluded, so its shadow table was not followed | It is, behind a stop |
+| 300,767,582 | An answer sent an excluded table's rows from the stop | It had replaced a table that was behind one | Only a shadow table takes over a stop |
 | | pt-online-schema-change's `__t_new` stopped at the swap, if `t` was only admitted | It was taken for the shadow of `_t` | It belongs to the name that has rules, and passes if both have the same |
 
 **What still stops.** A listed tool's name that gets a new id, if a DDL has since narrowed its original or made it wait, or if the last release listed it. And a tool's run on a table with a name of over 59 characters, whose cut names can stand for several tables.

@@ -183,6 +183,7 @@ func (f *front) redoAMove(t *testing.T) {
 	export := must(exportOf(t.Context(), f.api, name))
 	deliver(move)
 	f.operate(t, name, "delete --force")
+	export.Claim = true
 	must(f.api.ImportSubscriptions(t.Context(), export))
 	deliver()
 	f.expect(t, "! fairfeed subscription "+move+" "+name+" 2>&1", "would leave a hole")

@@ -17,7 +17,7 @@ import (
 //
 //	KIND BEFORE > AFTER; ...                A DDL. A table is NAME#ID/PARTITION/... COLUMN=ID ...
 //	write NAME PARTITION [from NAME]        SQL writes rows. With copy for write, a tool does.
-//	flashback TIME, collect
+//	delete NAME, flashback TIME, collect
 //	command POSITION TIME RULES             A create, a change, or with no rules a seek.
 //	read POSITION TIME
 //	passes                                  The online schema change since the last read must stop no stream.
@@ -73,6 +73,8 @@ func (m *model) playLog(lines []string) {
 				t.Columns[j].Comment = source.Columns[j].Comment
 			}
 			m.fillPartition(t, number(words[1]), source, kind == "copy" && !m.names(words[0]))
+		case "delete":
+			m.clean(m.find(words[0]))
 		case "flashback":
 			m.flashback(times[number(words[0])])
 			m.markFlashback()

@@ -21,7 +21,8 @@ import (
 //   - SQL copies it into a table whose name was listed or is permitted, or into the shadow table of such a table.
 //     The copy that an online schema change makes of its own table does not count.
 //   - A command prints the table that has it, and then sends it. If the command answers a stop, and says so, that counts from the stop,
-//     but not for a value that has come from a withheld table. After lost history, printing excuses only what SQL has copied,
+//     but not for a value that has come from a withheld table. Naming a table alone frees no column of an id that was listed.
+//     After lost history, printing excuses only what SQL has copied,
 //     and a table or column that has had a withheld name only in between.
 //   - The rule goes.
 //
@@ -261,6 +262,9 @@ func (m *model) markPast(former modelRules) {
 	for ts := m.now(); ts >= m.horizon; ts-- {
 		for _, t := range m.states[ts].tables {
 			for _, column := range t.ownColumns() {
+				if m.isLeftover[t.life] && isModelTools(t.fullName()) {
+					break
+				}
 				lastNames[columnKey{t.life, column.Comment}] = cmp.Or(lastNames[columnKey{t.life, column.Comment}], column.Name)
 			}
 			if ts == m.now() {
@@ -279,7 +283,7 @@ func (m *model) markPast(former modelRules) {
 				isSecret := slices.ContainsFunc(newly(at), func(kind string) bool { return kind == "table" || kind == "column" || m.oddTS[t.life] <= ts })
 				if !isSecret && now != nil && !m.movesTenant && (!m.isLeftover[now.life] || !isModelTools(now.fullName())) {
 					same := t.column(column).Comment
-					last := cmp.Or(lastNames[columnKey{now.life, same}], lastNames[columnKey{t.life, same}])
+					last := cmp.Or(lastNames[columnKey{now.life, same}], lastNames[columnKey{t.life, same}], column)
 					later := place{table: now.fullName(), column: last, tenant: tenant}
 					isSecret = len(newly(later)) > 0
 					if own := m.findLife(m.now(), t.life); isSecret && own != nil && own != now && own.has(value) && !m.rules.Sends(own.Table) { // It is a leftover.
@@ -322,8 +326,8 @@ func printedName(line string) string {
 }
 
 // publish makes public what a command has printed. The stream had got as far as from, and goes on at to.
-func (m *model) publish(former modelRules, resolved Resolution, from, to uint64) {
-	shown, since := m.shownNow(), m.now()
+func (m *model) publish(given Spec, former modelRules, resolved Resolution, from, to uint64) {
+	shown, since, namesOnlyTables := m.shownNow(), m.now(), len(given.Columns) == 0
 	if resolved.HistoryLost { // An administrator confirms the tables for the whole replay.
 		since = to
 	}
@@ -346,18 +350,35 @@ func (m *model) publish(former modelRules, resolved Resolution, from, to uint64)
 			fallthrough
 		default:
 			m.grantedLives[t.life] = true
-			t.cells(func(column string, tenant, value int64) {
+			t.cells(func(_ string, _, value int64) {
 				if shown[value] { // A seek names nothing. After lost history it must know all that ids can show.
-					isAsItWas := resolved.HistoryLost && m.wasOpen(former, to, t, column, tenant)
 					m.values[value].release(since, func(at place) bool {
-						return !resolved.HistoryLost || at.copiedTo != "" || isAsItWas && at.since > former.ts
+						isKept := namesOnlyTables && at.rule == "column" && at.since <= m.listedTS[t.Id] && m.listedTS[t.Id] > m.horizon
+						return !resolved.HistoryLost && !isKept || at.copiedTo != ""
 					})
 				}
 			})
 		}
 	}
+	if resolved.HistoryLost {
+		m.publishUnknowable(former, to)
+	}
 	for _, v := range m.values { // A later rule of that kind is another.
 		v.release(m.now(), func(at place) bool { return !slices.Contains(m.spec.withholds(at), at.rule) })
+	}
+}
+
+// publishUnknowable takes a seek over lost history. No id shows where a value has been in between, or that a flashback has brought it back.
+func (m *model) publishUnknowable(former modelRules, to uint64) {
+	for _, state := range m.states[to:] {
+		for _, t := range state.tables {
+			t.cells(func(column string, tenant, value int64) {
+				if len(m.values[value].places) > 0 && m.wasOpen(former, to, t, column, tenant) {
+					isBack := m.flashbackTS > former.ts && !slices.ContainsFunc(m.states[former.ts].tables, func(t *modelTable) bool { return t.has(value) })
+					m.values[value].release(to, func(at place) bool { return at.since > former.ts && at.since <= to || isBack })
+				}
+			})
+		}
 	}
 }
 
@@ -394,7 +415,7 @@ func (m *model) publishSinceStop(now *modelTable, from uint64) {
 	for ts := m.now(); ts > from; ts-- {
 		for _, t := range m.states[ts].tables {
 			if lives[t.life] || names[t.fullName()] {
-				lives[t.life], names[t.fullName()] = true, !isModelTools(t.fullName())
+				lives[t.life], names[t.fullName()] = true, !isModelTools(t.fullName()) || t.fullName() == now.fullName()
 				t.cells(func(_ string, _, value int64) {
 					v := m.values[value]
 					if v.leftTS > from && v.leftTS <= ts && ts < m.now() && slices.Contains(m.spec.withholds(v.lender), "table") { // This very command may say so.

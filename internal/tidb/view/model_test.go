@@ -23,7 +23,7 @@ import (
 
 var (
 	histories = flag.Int("histories", 1000, "how many random histories the model plays")
-	firstSeed = flag.Uint64("first-history", 1, "the seed of the first")
+	firstSeed = flag.Uint64("first-history", firstCloseSeed, "the seed of the first")
 )
 
 // A seed always plays the same history, so each further kind of step has seeds of its own.
@@ -71,6 +71,8 @@ type model struct {
 	heirs map[int64]int64
 	// swappedInTS has by life when a table last replaced its original, as a shadow table.
 	swappedInTS map[int64]uint64
+	// listedTS has by id when a command last sent a table. strayedTS has by physical id the last command whose debt the stream has forgotten.
+	listedTS, strayedTS map[int64]uint64
 	// isLeftover has the lives that a tool's swap has put aside.
 	isLeftover map[int64]bool
 
@@ -241,24 +243,26 @@ func (m *model) play() {
 	}
 }
 
-// markFlashback undoes the later moves. The deleted rows are written again, which is as if by SQL unless it undoes a DDL of their table.
+// markFlashback undoes the later moves. It writes rows again as SQL would, unless it undoes a DDL of their table.
 func (m *model) markFlashback() {
-	isNoticed := make(map[*modelValue]bool)
-	for _, t := range m.tables() {
-		if slices.ContainsFunc(m.states[m.now()].step.Changes, func(c *fairfeedv1.TableChange) bool { return c.After == t.Table }) && m.spec.needsList() {
-			t.cells(func(_ string, _, value int64) { isNoticed[m.values[value]] = true })
-		}
+	wasThere := make(map[int64]bool)
+	for _, t := range m.states[m.now()-1].tables {
+		t.cells(func(_ string, _, value int64) { wasThere[value] = true })
 	}
 	for _, v := range m.values {
 		v.movedTS = m.now()
-		v.release(m.now(), func(at place) bool { return at.since > m.restoredTS || v.isDeleted && !isNoticed[v] })
-		for i := 0; v.isDeleted && i < len(v.places); i++ { // It needs an answer, as a copy does.
-			v.places[i].copiedTo = cmp.Or(v.places[i].copiedTo, "a flashback")
-		}
+		v.release(m.now(), func(at place) bool { return at.since > m.restoredTS })
 	}
-	for _, t := range m.tables() { // So are the copies, into a table that may have been listed since.
+	for _, t := range m.tables() {
+		isNoticed := m.spec.needsList() && slices.ContainsFunc(m.states[m.now()].step.Changes, func(c *fairfeedv1.TableChange) bool { return c.After == t.Table })
 		t.cells(func(_ string, _, value int64) {
-			m.values[value].release(m.now(), func(at place) bool { return at.copiedTo == t.fullName() && m.mayTake(t) })
+			v := m.values[value]
+			v.release(m.now(), func(at place) bool {
+				return !wasThere[value] && !isNoticed || at.copiedTo == t.fullName() && m.mayTake(t)
+			})
+			for i := 0; v.isDeleted && i < len(v.places); i++ { // It needs an answer, as a copy does.
+				v.places[i].copiedTo = cmp.Or(v.places[i].copiedTo, "a flashback")
+			}
 		})
 	}
 }
@@ -425,6 +429,11 @@ func (m *model) readTo(to uint64) error {
 				m.checkDrop(step, c.Before)
 			}
 		}
+		if step.TS > m.position && step.TS <= m.spec.ts && len(step.Changes) > 0 {
+			for _, id := range without(m.followedIDs(step.TS-1), m.followedIDs(step.TS)) {
+				m.strayedTS[id] = m.spec.ts
+			}
+		}
 		stored := make(map[int64]bool)
 		for _, t := range m.states[step.TS-1].tables {
 			t.cells(func(_ string, _, value int64) { stored[value] = true })
@@ -432,8 +441,9 @@ func (m *model) readTo(to uint64) error {
 		for _, t := range m.states[step.TS].tables {
 			shown := m.shown(stream, t, schema.PhysicalIDs(t.Table))
 			m.checkRead(step.TS, t, shown, skipped)
-			// The catalog has a command's own generation scan what that newly sends.
-			isScanned := scanned[t.Id] || step.TS > m.seekTS && slices.Contains(turns[step.TS], t.Id)
+			// The catalog has a command's own generation scan what that newly sends, but for keys that leave the rules first.
+			hasStrayed := slices.ContainsFunc(schema.PhysicalIDs(t.Table), func(id int64) bool { return m.strayedTS[id] == step.TS })
+			isScanned := scanned[t.Id] || step.TS > m.seekTS && slices.Contains(turns[step.TS], t.Id) && !hasStrayed
 			for _, value := range shown {
 				if copied[value] = copied[value] || !stored[value] || isScanned || m.flashbacks[step.TS]; !copied[value] {
 					m.failf("at %d, the copy lacks a value of %s", step.TS, t.fullName())
@@ -443,6 +453,15 @@ func (m *model) readTo(to uint64) error {
 		m.position = step.TS
 	}
 	return nil
+}
+
+func (m *model) followedIDs(ts uint64) (ids []int64) {
+	for _, t := range m.states[ts].tables {
+		if m.spec.follows(t.fullName()) {
+			ids = append(ids, schema.PhysicalIDs(t.Table)...)
+		}
+	}
+	return ids
 }
 
 // checkDrop fails if a stream has dropped a table for being renamed, unless another has taken its name.
@@ -540,7 +559,7 @@ func (m *model) command(given Spec, from uint64) error {
 	if isSeek {
 		m.seekTS = m.now()
 	}
-	m.publish(former, resolved, max(m.position, command.CheckedTS), from)
+	m.publish(given, former, resolved, max(m.position, command.CheckedTS), from)
 	m.markAfter(former)
 	m.markPast(former)
 	if command.Former != nil && start <= command.CheckedTS {
@@ -553,6 +572,11 @@ func (m *model) command(given Spec, from uint64) error {
 	}
 	m.position, m.observedTS, m.counts["commands"] = from, m.now(), m.counts["commands"]+1
 	m.checkPresent(m.now())
+	for _, t := range m.tables() {
+		if m.sentLives[t.life] {
+			m.listedTS[t.Id] = m.now()
+		}
+	}
 	if err := m.rules.CheckRecord(m.trail(m.now(), m.now())); err != nil {
 		m.failf("the tables differ from the command's own record of them")
 	}
@@ -774,7 +798,7 @@ func playScript(seed uint64, script *script, counts map[string]int, run func(*mo
 	m.sentLives, m.hasWaited, m.narrowedTS = make(map[int64]bool), make(map[string]bool), make(map[int64]uint64)
 	m.states, m.values, m.rules, m.horizon = make([]modelState, 1), []*modelValue{{}}, new(Rules), 1
 	m.swappedInTS, m.undone, m.staysClose = make(map[int64]uint64), make(map[int64][][2]uint64), seed >= firstCloseSeed
-	m.isLeftover = make(map[int64]bool)
+	m.isLeftover, m.listedTS, m.strayedTS = make(map[int64]bool), make(map[int64]uint64), make(map[int64]uint64)
 	m.oddTS, m.droppedColumnTS, m.flashbacks = make(map[int64]uint64), make(map[int64]uint64), make(map[uint64]bool)
 	m.source, m.movesTenant, m.isRich = rand.NewPCG(seed, 59), seed >= firstMovingSeed && seed < firstRichSeed, seed >= firstRichSeed
 	if m.Rand = rand.New(m.source); m.isRich {
@@ -853,6 +877,9 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":             firstToolsSeed + 56391,
 		"a tool's name loses its rule":                            firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":         firstToolsSeed + 42916,
+		"an answer frees a column that is made from a secret":     firstToolsSeed + 613588,
+		"a tool alters an excluded table behind a stop":           firstToolsSeed + 721363,
+		"an excluded table is swapped in behind a stop":           firstToolsSeed + 767582,
 		"a table is swapped out and back behind a stop":           firstToolsSeed + 579649,
 		"a listed shadow table's name is used again":              firstToolsSeed + 601179,
 		"a flashback renames a table whose last rule has gone":    firstToolsSeed + 603417,
@@ -877,7 +904,7 @@ func TestRichHistoriesLeakNothingAndMissNoTable(t *testing.T) {
 	for seed := range uint64(1000) {
 		playHistory(t, firstRichSeed+seed, make(map[string]int))
 		playHistory(t, firstToolsSeed+seed, make(map[string]int))
-		playHistory(t, firstCloseSeed+seed, make(map[string]int))
+		playHistory(t, 1+seed, make(map[string]int))
 	}
 }
 

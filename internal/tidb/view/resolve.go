@@ -137,7 +137,8 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 	if err := cmp.Or(s.checkRenamed(), s.checkPast()); err != nil {
 		return Resolution{}, err
 	}
-	s.MayWithhold = s.Withholds || r.withholds && (s.narrows() || !within(s.Former.spec.NewTables, r.spec.NewTables))
+	// The former rules would stop again where an answer has left out more.
+	s.MayWithhold = s.Withholds || r.withholds && (s.narrows() && !s.Differs || !within(s.Former.spec.NewTables, r.spec.NewTables))
 	l.isUpgraded = s.IsUpgraded || s.isSeek && s.Former.list.isUpgraded
 	known := s.Former.list.lacks()
 	for what, until := range l.lacks() {
@@ -294,7 +295,11 @@ func (s *resolver) inherit(v *version, m move) {
 		v.entry.Aliases = m.heir.entry.Aliases
 	}
 	mayBeShadow := m.before.table == nil && m.byName.leftoverOf == "" && !m.byName.entry.Listed && !former.singlesOut(m.byName.name)
-	if original := s.named[former.originalOf(m.byName.name)]; original != nil && original.entry != nil && mayBeShadow {
+	original := s.named[former.originalOf(m.byName.name)]
+	if original == nil && isToolsTable(m.byName.name) { // An answer may yet allow it.
+		original = s.named[findOriginal(m.byName.name, func(name tableName) bool { return s.named[name] != nil && s.named[name].stop.waits })]
+	}
+	if original != nil && original.entry != nil && mayBeShadow {
 		v.entry = terms(v.entry) // The list may not have that table's terms under its name.
 		if former.pass(former.under(original.table, original.entry), v.table, v.entry, asCopied); !former.withholds && original.until == 0 {
 			v.entry.Waits = cmp.Or(v.entry.Waits, original.entry.Waits)

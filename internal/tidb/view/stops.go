@@ -38,6 +38,9 @@ func (s *resolver) noteStop(v *version, m move, holder *version) {
 	if from != nil {
 		v.stop = from.stop
 	}
+	if from == holder && !m.before.sent && !standsFor(m.before.name, m.byName.name, shadow) { // It has other rows than those behind the stop.
+		v.stop.waits = false
+	}
 	v.stop.columns, v.stop.lent = make(map[string]string), s.lentTo(m, from)
 	if from != nil && len(from.stop.columns) > 0 {
 		if v.isRestored {
@@ -300,5 +303,7 @@ func (s *resolver) mend(v *version, p verdict, retests bool) verdict {
 		}
 		return false
 	})
+	hidden := s.rules.held(v.table, &p).leftOut() // A column that is let out may be made from one that is not.
+	p.hides = slices.Sorted(maps.Keys(is.withGenerated(hidden)))
 	return p
 }

@@ -57,7 +57,7 @@ func LaterTerms(head *catalogv1.Head, known []*catalogv1.Terms) *catalogv1.Terms
 // HasMovedSince reports whether a name's claim shows that the sink went to another destination after the state that a head has at an epoch.
 func HasMovedSince(head *catalogv1.Head, epoch uint64, claim *catalogv1.Claim) bool {
 	terms := claim.GetTerms()
-	return claim.GetSubscriptionId() == head.Id && head.Spec.Sink != "" && len(terms) > 0 && terms[0].SinceTs > epoch && terms[0].Sink != "" && terms[0].Sink != head.Spec.Sink
+	return claim.GetSubscriptionId() == head.Id && head.Spec.Sink != "" && len(terms) > 0 && terms[0].SinceTs > epoch && terms[0].Sink != head.Spec.Sink
 }
 
 // WithTermsOf returns known with a head's terms, and whether that is news.
