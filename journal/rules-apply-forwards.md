@@ -91,7 +91,32 @@ An independent checker of clients' records assumes the former rule in four ways.
 
 ## No name is excused
 
-TODO
+The oracle had several excuses that went by a table's name. They are gone:
+
+| It took for right | It now demands |
+|---|---|
+| A copy into an admitted table's leftover | That is secret, unless the table was sent itself |
+| A copy into a shadow table, from the start | That is secret until a tool's swap |
+| A copy into a name that is admitted later | That is secret until a command prints its table |
+| Any values of a tool's table under `!shop._*` | Those are secret, but for a shadow table's from its swap on |
+| Any omission of a table with a tool's name, if it is in the status | The same as of any table, once `create` has said that it leaves it out |
+| Any stop at a tool's name that gets another id | Only [two that a stream cannot tell](bugs/stricter-model-finds-tools-names.md) from a tool's copy |
+
+It also checks previous values, a column that a rename takes from a list, the answer to a stop at a swap, what a flashback undeletes, the rules of a listed id, and keys that leave the rules before their debt is paid.
+Seeds from 400,000,000, which are now the default, stay close to the tables that have just changed, and follow the remedies of refusals.
+
+**What it has newly come to excuse,** each after a history in which it had demanded too much:
+
+- After lost history, a table or column that has had a withheld name only in between, and has the ids that were listed. Nothing shows that. Likewise rows that a flashback has brought back there.
+- A new rule for a table that a flashback has brought back, for the time in which it had another id and name.
+- A rule for a tool's successor, for the time after that swap was undone.
+- A column that has no rule after the command, for the time behind the stop in which an inherited rule named it. And a stop at a name that the status shows to be inherited.
+- A table that is swapped in where nothing is withheld, and that the answer names while it excludes its former name. A plain rename was excused already.
+
+**The 32 histories of earlier generators** are in `testdata/histories.txt`, with two more that were expected failures, and `TestLoggedHistoriesLeakNothingAndMissNoTable` plays them under today's oracle. Sixteen, among them all of K88's and K95's, were recorded on the code in which they failed. The other sixteen came with their fixes in one commit, and were recorded there.
+
+**Planted faults.** Two independent model-run testers each planted eight, without reading the oracle. At first the model caught four and three of them. With the checks above it catches all sixteen, but for five it takes a logged history, and four of those were written for the purpose. So a third set would probably show further gaps.
+
 
 ## What no rule can know
 

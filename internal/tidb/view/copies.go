@@ -111,7 +111,7 @@ func hasShapeOf(table, original *fairfeedv1.Table) bool {
 func (f *copyFinder) originalOf(v view, isNew bool, heir *fairfeedv1.Table) *suspect {
 	for _, column := range columnNames(v.table) {
 		for _, original := range f.originals[column] {
-			if (isNew || original.isNew) && hasShapeOf(v.table, original.table) && (heir == nil || !hasShapeOf(heir, original.table)) &&
+			if (isNew || original.isNew) && hasShapeOf(v.table, original.table) && (heir == nil || !within(columnNames(original.table), columnNames(heir))) &&
 				within(f.admissions(v), f.admissions(original.view)) && original.isRevealedBy(v, isNew) {
 				return &original
 			}

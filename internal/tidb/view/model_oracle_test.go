@@ -41,6 +41,12 @@ type place struct {
 	since, until uint64
 }
 
+// columnKey is a table's life or id, and a column's comment.
+type columnKey struct {
+	table   int64
+	comment string
+}
+
 // unseen stands for a rule in a copy that has gone before any command could list it.
 const unseen = "unseen"
 
@@ -254,10 +260,6 @@ func (m *model) markPast(former modelRules) {
 			})
 		}
 	}
-	type columnKey struct {
-		life    int64
-		comment string
-	}
 	lastNames, isFirst := make(map[columnKey]string), !slices.ContainsFunc(m.specs[:len(m.specs)-1], modelRules.needsList)
 	for ts := m.now(); ts >= m.horizon; ts-- {
 		for _, t := range m.states[ts].tables {
@@ -327,7 +329,10 @@ func printedName(line string) string {
 
 // publish makes public what a command has printed. The stream had got as far as from, and goes on at to.
 func (m *model) publish(given Spec, former modelRules, resolved Resolution, from, to uint64) {
-	shown, since, namesOnlyTables := m.shownNow(), m.now(), len(given.Columns) == 0
+	shown, since := m.shownNow(), m.now()
+	if len(given.Columns) > 0 {
+		clear(m.listedTS)
+	}
 	if resolved.HistoryLost { // An administrator confirms the tables for the whole replay.
 		since = to
 	}
@@ -350,10 +355,10 @@ func (m *model) publish(given Spec, former modelRules, resolved Resolution, from
 			fallthrough
 		default:
 			m.grantedLives[t.life] = true
-			t.cells(func(_ string, _, value int64) {
+			t.cells(func(column string, _, value int64) {
 				if shown[value] { // A seek names nothing. After lost history it must know all that ids can show.
 					m.values[value].release(since, func(at place) bool {
-						isKept := namesOnlyTables && at.rule == "column" && at.since <= m.listedTS[t.Id] && m.listedTS[t.Id] > m.horizon
+						isKept := at.rule == "column" && m.listedTS[columnKey{t.Id, t.column(column).Comment}] > m.horizon
 						return !resolved.HistoryLost && !isKept || at.copiedTo != ""
 					})
 				}

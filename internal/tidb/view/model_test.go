@@ -71,8 +71,10 @@ type model struct {
 	heirs map[int64]int64
 	// swappedInTS has by life when a table last replaced its original, as a shadow table.
 	swappedInTS map[int64]uint64
-	// listedTS has by id when a command last sent a table. strayedTS has by physical id the last command whose debt the stream has forgotten.
-	listedTS, strayedTS map[int64]uint64
+	// listedTS has by id when a command last sent a table without a column.
+	listedTS map[columnKey]uint64
+	// strayedTS has by physical id the last command whose debt the stream has forgotten.
+	strayedTS map[int64]uint64
 	// isLeftover has the lives that a tool's swap has put aside.
 	isLeftover map[int64]bool
 
@@ -573,8 +575,10 @@ func (m *model) command(given Spec, from uint64) error {
 	m.position, m.observedTS, m.counts["commands"] = from, m.now(), m.counts["commands"]+1
 	m.checkPresent(m.now())
 	for _, t := range m.tables() {
-		if m.sentLives[t.life] {
-			m.listedTS[t.Id] = m.now()
+		for _, column := range t.ownColumns() {
+			if m.sentLives[t.life] && slices.Contains(m.spec.withholds(place{table: t.fullName(), column: column.Name}), "column") {
+				m.listedTS[columnKey{t.Id, column.Comment}] = m.now()
+			}
 		}
 	}
 	if err := m.rules.CheckRecord(m.trail(m.now(), m.now())); err != nil {
@@ -798,7 +802,7 @@ func playScript(seed uint64, script *script, counts map[string]int, run func(*mo
 	m.sentLives, m.hasWaited, m.narrowedTS = make(map[int64]bool), make(map[string]bool), make(map[int64]uint64)
 	m.states, m.values, m.rules, m.horizon = make([]modelState, 1), []*modelValue{{}}, new(Rules), 1
 	m.swappedInTS, m.undone, m.staysClose = make(map[int64]uint64), make(map[int64][][2]uint64), seed >= firstCloseSeed
-	m.isLeftover, m.listedTS, m.strayedTS = make(map[int64]bool), make(map[int64]uint64), make(map[int64]uint64)
+	m.isLeftover, m.listedTS, m.strayedTS = make(map[int64]bool), make(map[columnKey]uint64), make(map[int64]uint64)
 	m.oddTS, m.droppedColumnTS, m.flashbacks = make(map[int64]uint64), make(map[int64]uint64), make(map[uint64]bool)
 	m.source, m.movesTenant, m.isRich = rand.NewPCG(seed, 59), seed >= firstMovingSeed && seed < firstRichSeed, seed >= firstRichSeed
 	if m.Rand = rand.New(m.source); m.isRich {
@@ -877,6 +881,10 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":             firstToolsSeed + 56391,
 		"a tool's name loses its rule":                            firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":         firstToolsSeed + 42916,
+		"a leftover that is allowed is named":                     firstToolsSeed + 930658,
+		"a table has outgrown an excluded one's shape":            firstToolsSeed + 934180,
+		"a table is recovered just after the position":            firstToolsSeed + 948185,
+		"a leftover is renamed outside the rules":                 firstToolsSeed + 3329,
 		"an answer frees a column that is made from a secret":     firstToolsSeed + 613588,
 		"a tool alters an excluded table behind a stop":           firstToolsSeed + 721363,
 		"an excluded table is swapped in behind a stop":           firstToolsSeed + 767582,

@@ -184,7 +184,7 @@ func (s *resolver) follow(trail Trail) {
 			if v.entry = former.At(max(s.start, former.list.ts)).entryOf(v.table); s.start > former.list.ts {
 				s.recall(v)
 			} else {
-				v.isTracked = v.entry.Id == v.table.Id
+				v.isTracked = former.list.byName[nameOf(v.table)].GetId() == v.table.Id
 			}
 			v.followed = v.entry
 		}
@@ -268,6 +268,11 @@ func (s *resolver) noteStrayed(step Step) {
 	for id, hasLeft := range left {
 		s.strayed[id] = s.strayed[id] || hasLeft
 	}
+	for _, c := range step.Changes {
+		for _, id := range schema.PhysicalIDs(c.After) { // It may have left before the trail.
+			s.strayed[id] = s.strayed[id] || c.Before == nil && c.Snapshot
+		}
+	}
 }
 
 // turnsAtStray reports whether r sends something else from the end of the trail on, of a table that has strayed.
@@ -341,6 +346,10 @@ func (s *resolver) recall(v *version) {
 	}
 	now, self := former.under(v.table, v.entry), former.list.formerSelf(v.table)
 	if now.allowed && !isUnchecked || !former.Narrows() {
+		if now.ruledAs() != now.name { // It keeps those rules if the command names it.
+			v.entry = terms(v.entry)
+			former.pass(now, v.table, v.entry, asAltered)
+		}
 		return
 	}
 	v.entry = terms(v.entry)
@@ -350,7 +359,12 @@ func (s *resolver) recall(v *version) {
 	if self != nil {
 		then = former.under(recorded(self), self)
 		if former.pass(then, v.table, v.entry, pairingOf(self.Id == v.table.Id)); self.Id == v.table.Id {
-			former.pass(then, v.table, v.entry, pairing{sameID}) // Another column may since have got a converted one's name.
+			// A column with a new name may be a converted one, although another has got that one's name.
+			isOld := func(column *fairfeedv1.Column) bool {
+				return hasColumn(then.table, column, asCopied) && !hasColumn(then.table, column, pairing{sameID})
+			}
+			renamed := &fairfeedv1.Table{Database: v.table.Database, Name: v.table.Name, Columns: slices.DeleteFunc(slices.Clone(v.table.Columns), isOld)}
+			former.pass(then, renamed, v.entry, pairing{sameID})
 		}
 		v.isTracked = len(self.Columns) > 0 || narrowsMore(self) || former.excludes(then.name)
 	}
