@@ -20,6 +20,8 @@ Independent model-run tests found 17 ways to lose, double or hide an archive's r
 | **A husk has a negative id, and a kept table its own** | Both were only "abandoned", so each was treated as the other. The stored definitions already differed in this way |
 | **A destination that has recorded more skips stops the sink** | Going on with the union would leave `verify --repair` and the catalog believing in a mirror |
 
+A table that leaves its name with its rows has *departed*, and [the next of that name does not go on in them](bugs/rotation-out-of-the-rules-overwrites-archive.md). Kafka [moves such rows aside too](bugs/rotated-table-overwrites-kept-records.md).
+
 ## Files
 
 A reader must know where a reload has changed the columns, since an archive gets no `clear` there. Inferring it from two definitions failed on paper: a marker may sum up `DROP COLUMN` and `ADD COLUMN`, which then look like a conversion, and present rows would be read by the older columns. So the writer says `reloaded`. Files of the last release lack that, and read as they did.

@@ -8,4 +8,4 @@
 
 **Fix.** It is the readers who can follow such rows, and not the table. So any table may be hashed as one of the last release's was.
 
-**Test.** The end of the test of that refusal, in `kafka/refill_test.go`.
+**Test.** `kafka.TestRowsMoveBetweenPartitionsOnlyForReadersThatCanFollow`.
