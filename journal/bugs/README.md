@@ -55,8 +55,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)
 
-### Kafka
+### Kafka and OpenSearch
 
+- [A column that needs another mapping stops an OpenSearch sink](new-column-type-stops-opensearch.md)
 - [A Kafka clear starts over in each process with an empty disk](clear-starts-over-on-an-empty-disk.md) (partly fixed)
 
 ### PostgreSQL, files and their readers

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/sink"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
@@ -125,6 +127,7 @@ func (c searchCase) remapAnArchive() {
 
 func (c searchCase) followTheRemedyForAMapping() {
 	c.expect(c.t, "until fairfeed subscription describe "+c.database+" | grep -q 'delete this one'; do sleep 0.2; done")
+	testtool.KnownIssue(c.t, "new-column-type-stops-opensearch", errors.New(c.describe().StateReason))
 	c.search.do("DELETE "+c.database+"-a", "")
 	c.ask("resume", "")
 	c.catchUp()
