@@ -75,7 +75,13 @@ func (f *Feed) changeStreams() {
 	}
 	var barred []keys.Range
 	for _, s := range found {
-		if s.State() != queued && !s.registered() || s.high == p.high.Overlaps(s.Span()) {
+		if s.high == p.high.Overlaps(s.Span()) {
+			continue
+		}
+		if s.State() != queued && !s.registered() { // It chooses its stream when it is next put in line.
+			if s.State() == backingOff && s.attempt.withheld {
+				f.placeLocked(s)
+			}
 			continue
 		}
 		if !f.mayRegisterAgain(s) {

@@ -106,8 +106,15 @@ func playJam(t *testing.T, breaks bool) {
 		if ordinary.catchUps != 1 {
 			t.Fatalf("%d catch-ups are under way", ordinary.catchUps)
 		}
+		last := ordinary.jam.withheld[len(ordinary.jam.withheld)-1]
+		r.SetHigh(keys.NewSet(quiet.Range, last.Span()))
+		r.changeStreams()
+		if r.settle(); !last.high || last.State() != catchingUp {
+			t.Fatalf("a shard that has become high is in state %d", last.State())
+		}
+		r.receive(1|highStream, tikv.Batch{Events: []tikv.Event{{Group: last.group, Shard: last.route.Shard, Rows: []tikv.Row{initialized}}}})
 		r.pass(drainJump)
-		for _, want := range []int{1, len(busy) - 2} { // The first is slow, and the second quick.
+		for _, want := range []int{1, len(busy) - 3} { // The first is slow, and the second quick.
 			r.send(r.table.InState(keys.Set{keys.Everything}, catchingUp)[0].route, initialized)
 			r.gather(new(release))
 			r.settle()
