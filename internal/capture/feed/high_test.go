@@ -109,7 +109,8 @@ func playJam(t *testing.T, breaks bool) {
 		last := ordinary.jam.withheld[len(ordinary.jam.withheld)-1]
 		r.SetHigh(keys.NewSet(quiet.Range, last.Span()))
 		r.changeStreams()
-		if r.settle(); !last.high || last.State() != catchingUp {
+		r.settle()
+		if r.gather(new(release)); !last.high || last.State() != catchingUp {
 			t.Fatalf("a shard that has become high is in state %d", last.State())
 		}
 		r.receive(1|highStream, tikv.Batch{Events: []tikv.Event{{Group: last.group, Shard: last.route.Shard, Rows: []tikv.Row{initialized}}}})
