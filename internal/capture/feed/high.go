@@ -12,13 +12,13 @@ import (
 // therefore have a stream of their own to each node. The feed treats that stream as one more node, with highStream added to the id.
 const highStream = 1 << 63
 
-// A shard holds its readers' watermarks while it changes streams. So only movesPerNode do that at a time, and none waits long for a slot.
+// A shard holds its readers' watermarks while it changes streams. So only movesPerNode go each way at a time, and none waits long for a slot.
 const movesPerNode = 16
 
 // placement says which keys belong on the high streams. The feed's mutex guards it.
 type placement struct {
 	high keys.Set
-	// The shards of unchecked and of barred may be on the wrong stream. Those of barred could not be registered again at once.
+	// The shards of unchecked and of barred may be on the wrong stream. Those of barred could not be registered again at once, or would go to a jammed stream.
 	unchecked, barred keys.Set
 	// moving has the shards that have left a stream, and may not be live on the other yet.
 	moving []*shard
@@ -69,9 +69,13 @@ func (f *Feed) changeStreams() {
 	p.moving = slices.DeleteFunc(p.moving, func(s *shard) bool {
 		return s.State() != queued && s.State() != catchingUp && (s.State() != backingOff || !s.attempt.hinted)
 	})
-	moves := map[uint64]int{}
+	type target struct {
+		node uint64
+		high bool
+	}
+	moves, targetOf := map[target]int{}, func(s *shard) target { return target{s.route.Node, p.high.Overlaps(s.Span())} }
 	for _, s := range p.moving {
-		moves[s.route.Node]++
+		moves[targetOf(s)]++
 	}
 	var barred []keys.Range
 	for _, s := range found {
@@ -84,12 +88,12 @@ func (f *Feed) changeStreams() {
 			}
 			continue
 		}
-		if !f.mayRegisterAgain(s) {
+		if ordinary := f.nodes[s.route.Node]; !f.mayRegisterAgain(s) || s.high && ordinary != nil && ordinary.jammedLocked() {
 			barred = append(barred, s.Span())
 			continue
 		}
 		if s.registered() {
-			if moves[s.route.Node]++; moves[s.route.Node] > movesPerNode {
+			if moves[targetOf(s)]++; moves[targetOf(s)] > movesPerNode {
 				next = s.Span().Start
 				break
 			}

@@ -125,3 +125,30 @@ func playJam(t *testing.T, breaks bool) {
 		}
 	})
 }
+
+func TestLoweredShardsStayOffAJammedStreamAndHoldUpNoRaise(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		var routes []tikv.Route
+		for i := range uint64(2 * movesPerNode) {
+			routes = append(routes, route(1+i, 1, 1, fmt.Sprintf("k%02d", i), fmt.Sprintf("k%02d", i+1)))
+		}
+		raised := routes[len(routes)-1]
+		r.SetHigh(set("k00", raised.Range.Start))
+		r.directory = routes
+		r.Follow(set("k00", raised.Range.End), 100)
+		for r.table.CountStates(keys.Set{keys.Everything})[live] < len(routes) {
+			r.reroute()
+			r.initializeAll()
+		}
+		r.pass(reregisterAfter)
+		r.nodes[1].jam.queuedAt = time.Now()
+		r.SetHigh(keys.Set{raised.Range})
+		for range 3 {
+			r.changeStreams()
+			r.reroute()
+		}
+		if high := r.nodes[1|highStream].shards.count(); high != len(routes) {
+			t.Errorf("the high stream has %d shards of %d", high, len(routes))
+		}
+	})
+}
