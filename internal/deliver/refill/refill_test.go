@@ -318,9 +318,12 @@ func TestARefillWaitsForADeviceThatIsBehind(t *testing.T) {
 		f.config.Disk.InterceptUpkeep(func() { <-written })
 		f.store.readTime = 3 * time.Second
 		r := f.Claim(Reader{Consumer: true}, order("a", "i", from))
-		time.Sleep(8 * time.Second)
+		for r.bytes.Load() == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(5100 * time.Millisecond) // Its first file is now overdue.
 		before := r.bytes.Load()
-		if time.Sleep(2 * time.Second); r.bytes.Load() != before || r.Finished() {
+		if time.Sleep(4 * time.Second); r.bytes.Load() != before || r.Finished() {
 			t.Errorf("it has gone on from %d bytes to %d", before, r.bytes.Load())
 		}
 		close(written)
