@@ -155,14 +155,6 @@ func (s *Shard) TakeHeld(use func([]tikv.Row)) {
 // Skip drops the changes of r at or below ts from now on: they are in a gap, or in the further half of a merge.
 func (s *Shard) Skip(r keys.Range, ts uint64) { s.needRare().floors.Raise(r, ts) }
 
-// Skips counts the ranges that Skip has left above the checkpoint.
-func (s *Shard) Skips() int {
-	if s.rare == nil {
-		return 0
-	}
-	return len(s.rare.floors)
-}
-
 // Miss says that Finish may never be given some changes at or below ts.
 func (s *Shard) Miss(ts uint64) { s.recency.missedTS = max(s.recency.missedTS, ts) }
 

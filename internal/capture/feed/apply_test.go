@@ -273,32 +273,3 @@ func TestAStalePreviousValueLeavesOneGap(t *testing.T) {
 		}
 	})
 }
-
-// Each key is written by a transaction that began before another's commit of it.
-func TestAStalePreviousValueCostsOnlyItsKeyUnlessThereAreMany(t *testing.T) {
-	withRig(t, plentyOfMemory, func(r *rig) {
-		r.startLive(left)
-		watch, other := r.Watch(set("a", "m"), 100, change.AllPrevious), r.Watch(set("c", "m"), 100, change.AllPrevious)
-		var want keys.Set
-		for i := range uint64(maxKeyGapsOfShard + 1) {
-			key, ts := fmt.Sprint("b", i), 120+10*i
-			stale := prewrite(key, "third", 105)
-			stale.OldValue = []byte("first")
-			r.send(left, committed(key, "second", ts-5), stale, commit(key, 105, ts), committed("c", "beside", ts-1))
-			if want = append(want, keys.Range{Start: key, End: keys.Next(key)}); i == maxKeyGapsOfShard {
-				want = watch.ranges
-			} else if logged := r.published(); len(logged) != 2 || other.gapTS.Load() != 0 {
-				r.t.Fatalf("logged %+v, and another key's watch has a gap at %d", logged, other.gapTS.Load())
-			}
-			missing, upTo := r.Missing(watch.ranges, change.AllPrevious, keys.Progress{TS: 100})
-			if !slices.Equal(missing, want) || upTo != ts || watch.TakeGap() != ts {
-				r.t.Fatalf("%v is missing up to %d, want %v up to %d", missing, upTo, want, ts)
-			}
-			for _, lent := range r.Given(watch.ranges, 100, 1000).Stretches {
-				if since := lent.Since.At([]byte(key)); since != ts && i < maxKeyGapsOfShard {
-					r.t.Fatalf("the log lends %s from %d, want %d", key, since, ts)
-				}
-			}
-		}
-	})
-}

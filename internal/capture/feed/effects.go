@@ -5,7 +5,6 @@ import (
 
 	"github.com/fairfeed/fairfeed/internal/base/bufpool"
 	"github.com/fairfeed/fairfeed/internal/model/change"
-	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/model/tso"
 	"github.com/fairfeed/fairfeed/internal/tikv"
 )
@@ -50,8 +49,6 @@ func (e *effects) encode(c *change.Change) {
 type gap struct {
 	shard *shard
 	ts    uint64
-	// span is empty if the gap is the whole shard's.
-	span keys.Range
 }
 
 type rejection struct {
@@ -80,13 +77,8 @@ func (n *node) publishLocked() {
 	}
 	f.memoryBytes += e.memoryBytes
 	for _, g := range e.gaps {
-		if o.keyGaps.Forget(f.log.Floor()); g.span.Empty() || len(o.keyGaps) >= maxKeyGaps {
-			g.span = g.shard.Span()
-			g.shard.SetSince(max(g.shard.Since(), g.ts))
-		} else {
-			o.keyGaps.Raise(g.span, g.ts)
-		}
-		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.span) })
+		g.shard.SetSince(max(g.shard.Since(), g.ts))
+		f.warnLocked(g.ts, func(w *Watch) bool { return w.ranges.Overlaps(g.shard.Span()) })
 	}
 	for _, s := range e.skipped {
 		f.publishSkipLocked(s)

@@ -12,7 +12,7 @@ import (
 func (f *Feed) Given(set keys.Set, from, to uint64) changelog.Given {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	current := changelog.Stretch{Since: f.withKeyGapsLocked(f.table.SinceAbove(set, from, never), set, from).Only(set)}
+	current := changelog.Stretch{Since: f.table.SinceAbove(set, from, never).Only(set)}
 	if useful := set.Subtract(current.Since.Reached(max(to, 1))); len(useful) > 0 {
 		resolved := keys.Timeline{{Range: keys.Everything, TS: f.table.LowestResolved(useful)}}
 		if resolved.Max() < min(to, tso.Add(f.Now(), -2*ResolvedSpread)) {
@@ -23,7 +23,7 @@ func (f *Feed) Given(set keys.Set, from, to uint64) changelog.Given {
 	for previous := change.DeletedRows; previous <= change.AllPrevious; previous++ {
 		current.PreviousSince[previous] = f.previousValuesSinceLocked(previous)
 	}
-	former := changelog.Stretch{Since: f.withKeyGapsLocked(f.former.Since.Clip(set.Span()), set, from), Until: f.former.Until.Clip(set.Span()), PreviousSince: current.PreviousSince}
+	former := changelog.Stretch{Since: f.former.Since.Clip(set.Span()), Until: f.former.Until.Clip(set.Span()), PreviousSince: current.PreviousSince}
 	return changelog.Given{Stretches: []changelog.Stretch{current, former}, Blocks: f.output.blocks + uint64(len(inBlocks(f.output.encoded)))}
 }
 
