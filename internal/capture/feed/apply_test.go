@@ -5,7 +5,10 @@ import (
 	"iter"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/fairfeed/fairfeed/internal/base/scratch"
+	"github.com/fairfeed/fairfeed/internal/capture/changelog"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/tikv"
@@ -270,6 +273,24 @@ func TestAStalePreviousValueLeavesOneGap(t *testing.T) {
 		r.send(left, committed("b", "1", 110), stale, commit("b", 105, 120), right, commit("b", 106, 130))
 		if logged := r.published(); len(logged) != 2 || logged[1].CommitTS != 130 || watch.gapTS.Load() != 120 {
 			r.t.Fatalf("logged %+v, with a gap at %d", logged, watch.gapTS.Load())
+		}
+	})
+}
+
+// A reader that is not reading looks at its gap late, when the log's floor has passed it and other gaps have come.
+func TestAGapOutlastsTheLogsFloor(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.log = changelog.New(changelog.Config{MemoryBytes: plentyOfMemory, Disk: scratch.Open(r.t.TempDir(), 1<<20)})
+		go r.log.Run(r.t.Context())
+		r.startLive(left, right)
+		watch := r.Watch(set("a", "m"), 100, change.AllPrevious)
+		r.send(left, committed("b", "1", 110), prewrite("b", "2", 105), commit("b", 105, 120), committed("c", "later", 150))
+		r.publishOnce()
+		r.log.Keep(150)
+		r.pass(time.Second)
+		r.send(right, commit("n", 155, 160))
+		if missing, upTo := r.Missing(watch.ranges, change.AllPrevious, keys.Progress{TS: 100}); !missing.Contains("b") || upTo != 120 || r.log.Floor() < 120 {
+			r.t.Fatalf("with the floor at %d, %v is missing up to %d", r.log.Floor(), missing, upTo)
 		}
 	})
 }
