@@ -82,12 +82,18 @@ func TestTheReadsOfARunShareAStreamAndLeaveNoRegistration(t *testing.T) {
 	if streams := node.count(&node.streams, 0); streams != 1 || !slices.Equal(visited, []uint64{101, 102, 103}) {
 		t.Errorf("visited %v on %d streams", visited, streams)
 	}
-	// On a slow machine the stream may be closed, and not kept.
-	home := request.Run.stream.home
-	for request.Run.Close(); node.count(&node.registered, 0) > 0; time.Sleep(time.Millisecond) {
-		if home.take() != nil && node.count(&node.registered, 0) > 0 {
-			t.Fatal("an idle stream has registrations")
+	stream, began := request.Run.stream, time.Now()
+	for request.Run.Close(); stream.home.take() == nil; time.Sleep(time.Millisecond) {
+		if stream.ctx.Err() == nil {
+			continue
 		}
+		if time.Since(began) < confirmPatience {
+			t.Fatal("the stream was closed, and not kept")
+		}
+		t.Skip("the machine stalled for so long that the stream was rightly closed")
+	}
+	if node.count(&node.registered, 0) > 0 {
+		t.Error("an idle stream has registrations")
 	}
 }
 

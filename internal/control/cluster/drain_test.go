@@ -21,7 +21,7 @@ func TestADrainAdvancesOnlyWhileItsHeirDoes(t *testing.T) {
 		t.Errorf("the drain advanced %d times, though the heir stood still", n)
 	}
 	all[1].unregistered.Store(900)
-	f.await("the drain has advanced", func() bool { return advances.Load() > 0 })
+	f.await("the drain goes on advancing", func() bool { return advances.Load() >= 10 })
 	if cancel(); <-drained == nil {
 		t.Error("Drain succeeded, though the heir never caught up")
 	}
