@@ -5,6 +5,7 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Seen in the last runs
 
 - History seed 94064 broke `fenced` twice on starved cores, and passed with room. [Its record was lost unread](last-check.md).
+- In history seed 96136 with `--extras all`, on starved cores, a puller did not exit on SIGTERM. Its stacks were deleted unread.
 - An OpenSearch sink once gave its reader nothing for 100 s.
 - In one of three runs of `pullers-fail.yaml`, a Go consumer of scattered keys [lagged 5.1 s](final-runs.md).
 

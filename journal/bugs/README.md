@@ -38,6 +38,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Streams that hold up others
 
+- [A newcomer to tables is not live in time after every log is lost](newcomer-is-late-after-every-log-is-lost.md)
 - [A consumer that keeps restarting, and owes far more than the disk holds, never catches up](restarting-consumer-outgrows-the-disk.md) (partly fixed)
 - [A dropped table's last changes come from the store after a drain](dropped-tables-log-is-not-copied.md)
 - [A debt of tables that outgrew the disk was read again for each DDL](table-debt-is-read-again-for-each-ddl.md) (partly fixed)
@@ -73,6 +74,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Following the store
 
+- [A gap of one key was forgotten, and its change lost](forgotten-key-gap-loses-a-row.md)
 - [An upgrade took a shard that was never split for a loss](upgrade-invents-a-loss.md)
 - [A full file system lost changes, and gave rows that were never committed](full-disk-loses-changes.md)
 - [A stale page from a new leader could miss a commit](stale-page-from-a-leader-misses-commits.md)
@@ -134,6 +136,8 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [Runs of history put jobs that share their reads out of step](runs-spoil-shared-history.md)
 - [A hot shard's catch-up stalled its puller, and ended other streams](long-catch-up-ends-other-streams.md)
 - [A slow disk cost every slice its log](slow-disk-costs-every-slice-its-log.md)
+- [A device that was behind held up the log's new changes](slow-device-holds-up-the-log.md)
+- [Second copies took the CPU that a rolling snapshot's changes needed](second-copies-starve-a-rolling-snapshot.md)
 - [An established stream that was behind starved among newcomers](late-stream-starves-among-newcomers.md)
 - [A recut made busy pullers register shards that were not their work](recut-registers-what-it-should-shed.md)
 - [A short limp cost the cluster a puller, and its second copies, for minutes](short-limp-costs-minutes.md)
@@ -187,6 +191,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 - [A `high` shard's recovery waited for as long as a burst on others](high-recovery-waits-behind-a-full-feed.md)
 - [A change to or from `high` stalled every reader of those shards, or did nothing](high-subscription-stalls-all-others.md)
 - [A replay waited for hours behind another's snapshot](replay-starves-behind-snapshot.md)
+- [Each read of a replay waited four minutes anew](restarts-starve-a-low-replay.md)
 - [Idle streams of tables delayed every stream's rows](idle-streams-delay-all-rows.md)
 - [A consumer on a slow link is ended again and again while quick ones keep memory short](slow-link-starves-beside-quick-readers.md)
 - [Streams that waited for a full puller kept each other out for ever](waiting-streams-keep-each-other-out.md)

@@ -2,12 +2,12 @@
 
 **Found by** an independent check of `5f0f7990`, on seed 88006.
 
-**How it showed.** The lag p99 was 111 s, also for those who do not read the hot range, where other runs had 1.4 s. The same seed now passes in some runs. In one it lagged 24 s, for the hot range's reader alone, and the newcomer never went live. No row was wrong.
+**How it showed.** The lag p99 was 111 s, also for those who do not read the hot range, where other runs had 1.4 s. No row was wrong.
 
-**Cause.** While a newcomer scans, the logs go to disk: 0.7 GB/s, or 1.4 with second copies, and the lab's three pullers share one device. A puller's memory holds under 2 s of that. A reader that loses its place there must read hot shards from the store, which takes CPU from the rest.
+**Cause.** A rolling snapshot's changes do not fit beside the second copies, so it falls behind, and the logs go to a disk that takes less. A puller's memory holds under 2 s of them. A reader that loses its place there must read hot shards from the store, which takes CPU from the rest.
 
-**Partly fixed.** [A slow disk now loses the least needed slices](slow-disk-costs-every-slice-its-log.md), and [established streams pass newcomers](late-stream-starves-among-newcomers.md).
+**Partly fixed.** [A slow disk loses the least needed slices](slow-disk-costs-every-slice-its-log.md) and [holds up no new change](slow-device-holds-up-the-log.md), [established streams pass newcomers](late-stream-starves-among-newcomers.md), and [second copies give way](second-copies-starve-a-rolling-snapshot.md).
 
-**Open.** In the run of 24 s, one established leg fell behind on the puller that had most of the hot range, 7 s after it jumped. Its log then reached back only 5 s, and eleven legs read history. Why that leg fell behind is not known. [What to try next](../what-tips-a-run.md#what-stands-in-the-way).
+**Open.** Nine of the last eleven runs kept the promise. The two of seed 88006 lagged 5.8 and 65 s, for the hot range's reader alone, which had to read hot shards from the store. The second also passed the scan cap. [Every run, and what is left to try](../hot-range-traced.md).
 
 **Scenario.** `scenarios/extremes/hot-range.yaml`, with seed 88006, on 32 cores and a disk that takes less than the logs. It shows in some runs only, and no smaller copy has shown it.

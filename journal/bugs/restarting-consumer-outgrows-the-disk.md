@@ -61,6 +61,8 @@ A shard of many such keys is now [read in several slots](../lost-backlogs.md), w
 A refill of tables now [leaves out the rows that updates replaced](../history-speed.md), which about doubles K, and R has risen for debts of many shards. Neither touches the model, which has raw keys and one slot.
 Keys and timestamps were weighed again, and not built. They too only move the bound on D, and they need a second way to read values. Only a store that reads a range of time would remove it.
 
+A stream's refills now [share the disk by time](table-debt-is-read-again-for-each-ddl.md), which raises K for its busiest slice. The model has one slice.
+
 The remedies are a larger `--disk-limit`, a consumer that stays up, or a seek with a rolling snapshot.
 
 **Cost.** A consumer that restarted several times and then stays up has its debt read up to six times, where it was read once.

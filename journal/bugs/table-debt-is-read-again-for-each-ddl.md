@@ -18,4 +18,15 @@
 The scenario that found it is near that limit. It caught up on cores that were mostly its own, for 15 GB. Beside two other scenarios on a crowded machine it was still 42 s behind, for 25 GB.
 Left to try: let the stream keep the oldest of what it holds when it overflows, so that one read fills both its room and the refill's. Letting other tables' rows pass a DDL would need one read, but only `order_by_table` allows that.
 
+Traced on four busy cores, each read gained 5 to 6 s, which is all that the refills' 40 MB hold, and took 2 to 3 s. So nothing is wasted after the first read, and the scenario fails only where a read takes twice as long. It did in one run on starved cores.
+
+| Away for | Fresh, after its return | From the store |
+|---|---|---|
+| 45 s, three runs | Within 23 to 33 s | 4.3 to 4.6 GB, in the two that were counted |
+| 70 s, four runs | Within 38 to 48 s | 10.6 to 11.6 GB |
+| 90 s | Still 31 s behind after 58 s, and gaining | 18.5 GB |
+
+A stream's refills now share the disk by time, and not by bytes, since its shortest decides what a read gains. That helps only uneven slices (`refill.TestAStreamsRefillsShareTheDiskByTime`). Those runs have even ones, and half of them had it.
+Keeping only keys and timestamps was weighed once more. At Larkspur's size it needs a call for every three changes, which is slower than they are written, so it was not built.
+
 **Tests.** `leg.TestADebtAmongSchemaChangesShrinksThoughTheDiskHoldsLessThanAReadTakes` is expected to fail. The fix has `leg.TestADebtComesInTimeOrderIfTheDiskHoldsMoreThanLiesBetweenTwoSchemaChanges` and `pipeline.TestAStreamThatCouldNotHoldChangesSaysHowLittleKeyOrderWouldGain`.
