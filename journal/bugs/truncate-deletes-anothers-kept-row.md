@@ -8,4 +8,6 @@
 
 **Fix.** A table inherits the offsets of its earlier records only while it keeps its name. The `TRUNCATE` message takes the others.
 
-**Test.** The case `rotated_archive` of `tables.TestAReaderWhoRunsTheMessagesHasTheSourcesRows`.
+A later independent test found the same with columns: a kept row's delete had one that had since been renamed, and stopped such readers. Those rows now go by the message alone too.
+
+**Test.** The cases `truncated_archive` and `rotated_archive` of `tables.TestAReaderWhoRunsTheMessagesHasTheSourcesRows`.

@@ -193,16 +193,17 @@ func (r *trial) playDepartures() {
 	p.ask("resume", "")
 	p.judge("a seek over a rotation")
 
-	p.purge("a")
+	p.purge("a", "b")
 	p.judge("a delete")
 	p.ask("delete", "--force")
-	p.run(out("RENAME TABLE a TO out.later; CREATE TABLE a LIKE out.later; INSERT a (id, n) VALUES (505, 1)"))
+	p.run(out("RENAME TABLE a TO out.later, b TO out.last; CREATE TABLE a LIKE out.later; INSERT a (id, n) VALUES (505, 1)"))
 	uri := p.uri
 	if p.adopts() {
 		uri += "&adopt=true"
 	}
 	p.ask("create", fmt.Sprintf("--table '%s.*' --sink '%s' --skip delete", p.database, uri))
 	p.judge("a rotation between two subscriptions")
+	p.step("CREATE TABLE b LIKE a; INSERT b (id, n) VALUES (506, 1)")
 }
 
 // playWithholding has the rules leave out the tracers' column.

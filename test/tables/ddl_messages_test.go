@@ -282,6 +282,12 @@ func TestAReaderWhoRunsTheMessagesHasTheSourcesRows(t *testing.T) {
 			t.Errorf("the reader has %v", r.allRows())
 		}
 	})
+	play("truncated_archive", func(t *testing.T, name string) {
+		r := k.newMessageReader(t, target, name, "", "--skip delete")
+		r.source.run(`CREATE TABLE t (id INT PRIMARY KEY); INSERT t VALUES (1), (2); DELETE FROM t WHERE id = 1;
+			ALTER TABLE t RENAME COLUMN id TO code; TRUNCATE t; INSERT t VALUES (3)`)
+		r.mustEqual(k)
+	})
 	play("reorganized_archive", func(t *testing.T, name string) {
 		r := k.newMessageReader(t, target, name, "", "--skip delete")
 		r.source.run(`CREATE TABLE t (a INT) PARTITION BY LIST (a) (PARTITION p VALUES IN (1), PARTITION q VALUES IN (2, 3)); INSERT t VALUES (1), (2);

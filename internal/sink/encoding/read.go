@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
@@ -118,4 +120,19 @@ func TableIn(value []byte) (database, table string) {
 	}
 	_ = json.Unmarshal(value, &v)
 	return v.Database + v.Source.DB + v.Payload.Source.DB, v.Table + v.Source.Table + v.Payload.Source.Table
+}
+
+// ColumnsIn returns the names of the columns in the value of an insert or an update, in canal-json or Debezium.
+func ColumnsIn(value []byte) (names []string) {
+	type envelope struct{ After map[string]json.RawMessage }
+	var v struct {
+		Data [1]map[string]json.RawMessage
+		envelope
+		Payload envelope
+	}
+	_ = json.Unmarshal(value, &v) // A tombstone has none.
+	for _, columns := range []map[string]json.RawMessage{v.Data[0], v.After, v.Payload.After} {
+		names = slices.AppendSeq(names, maps.Keys(columns))
+	}
+	return names
 }

@@ -35,6 +35,8 @@ type told struct {
 	// Ahead says that the stream has since gone back to before TS. Round counts the times that it had gone back.
 	Ahead bool `json:"ahead,omitempty"`
 	Round int  `json:"round,omitempty"`
+	// Departed says that a list has lacked it after DDLs which nobody has seen.
+	Departed bool `json:"departed,omitempty"`
 	// Partitioned is false for a table that has partitions only at the source, since readers keep rows that fit none.
 	Partitioned bool `json:"partitioned,omitempty"`
 	// Partitions is a digest of those, unless an earlier release told of them.
@@ -117,7 +119,7 @@ func (w *tableWriter) asReadersTakeThem(changes []*fairfeedv1.TableChange, depar
 			if c.Before == nil {
 				break
 			}
-			isUnfit := doubles || c.Before.Id != c.After.Id && departed[c.Before.Id] || !takesRowsOf(c.After, c.Before)
+			isUnfit := doubles || c.Before.Id != c.After.Id && (departed[c.Before.Id] || w.register.spreads[nameOf(c.After)].Told.Departed) || !takesRowsOf(c.After, c.Before)
 			if matchColumns(c.Before, c.After); isUnfit || !hasColumnsOf(c.After, c.Before) {
 				all, c.Before = append(all, w.setAside(c.Before, w.tables.TS)), nil
 			} else {
@@ -214,7 +216,7 @@ func (w *tableWriter) announceList(s destination.Schema) error {
 			matchColumns(before, table)
 			// An archive gives up values only for a DROP COLUMN of their own table.
 			withheld := w.part.Scope().Changed.Overlaps(row.Range(schema.PhysicalIDs(table)[0]))
-			comesAgain, isAnothers := w.sendsKeylessAgain(t, table), !sameTable && (s.Departed[before.Id] || s.Unseen)
+			comesAgain, isAnothers := w.sendsKeylessAgain(t, table), !sameTable && (s.Departed[before.Id] || s.Unseen || t.Departed)
 			if w.part.Skips.Any() && (comesAgain || isAnothers || (withheld || !sameTable) && !hasColumnsOf(table, before)) {
 				changes = append(changes, w.setAside(before, w.notice.Epoch), &fairfeedv1.TableChange{After: table})
 				continue

@@ -31,6 +31,7 @@ type aside struct {
 // makeWay notes the names that tables leave with their rows, and sets those aside if another table takes the name.
 func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) error {
 	if !w.part.Skips.Any() || w.eventsOnly || w.ddl {
+		w.noteDeparted(s, vacated)
 		return nil
 	}
 	online, renamed, removed, lost := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}, map[addressed.Name][]int64{}
@@ -81,6 +82,17 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		}
 	}
 	return nil
+}
+
+// noteDeparted has the messages set a table aside whenever another takes its name.
+func (w *tableWriter) noteDeparted(s destination.Schema, vacated []int64) {
+	for _, id := range vacated {
+		name := w.register.tables[id].Name
+		if held := w.register.spreads[name]; s.Unseen && w.tables.ByID[id] == nil && held.Told != nil && !held.Told.Departed {
+			held.Told.Departed = true
+			w.putSpread(name, held)
+		}
+	}
 }
 
 // missedDeletes reports whether t returns to a name under which its rows have not had the deletes that the archive follows.

@@ -7,11 +7,13 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
 	"github.com/fairfeed/fairfeed/internal/model/change"
 	"github.com/fairfeed/fairfeed/internal/model/keys"
 	"github.com/fairfeed/fairfeed/internal/pipeline/sorter"
 	"github.com/fairfeed/fairfeed/internal/sink/addressed"
 	"github.com/fairfeed/fairfeed/internal/sink/destination"
+	"github.com/fairfeed/fairfeed/internal/sink/encoding"
 	"github.com/fairfeed/fairfeed/internal/tidb/row"
 )
 
@@ -61,11 +63,30 @@ func (w *tableWriter) purge(ids []int64, left []string, b *bookmark, stops map[i
 		return err
 	}
 	for _, topic := range slices.DeleteFunc(topics, func(topic *description) bool { return starts[topic.name] == nil || !w.isIntact(topic) }) {
-		if err := w.purgeTopic(topic, starts[topic.name], slices.Contains(left, topic.name), &purge{bookmark: b, stops: stops}); err != nil {
+		if err := w.purgeTopic(topic, starts[topic.name], slices.Contains(left, topic.name), &purge{bookmark: b, stops: stops, only: w.suitingReaders()}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// suitingReaders picks the records whose deletes an archive's readers of DDL messages can run. A kept row may have columns that their
+// table has since lost or renamed, and then goes by the message alone. It is nil for other sinks.
+func (w *tableWriter) suitingReaders() func(*kgo.Record) bool {
+	if !w.ddl || !w.part.Skips.Any() {
+		return nil
+	}
+	tables := map[addressed.Name]*fairfeedv1.Table{}
+	return func(record *kgo.Record) bool {
+		var name addressed.Name
+		name.Database, name.Table = encoding.TableIn(record.Value)
+		if _, known := tables[name]; !known {
+			tables[name] = w.toldBefore(name, math.MaxUint64)
+		}
+		return !slices.ContainsFunc(encoding.ColumnsIn(record.Value), func(column string) bool {
+			return !slices.ContainsFunc(tables[name].GetColumns(), func(c *fairfeedv1.Column) bool { return c.Name == column })
+		})
+	}
 }
 
 // purgeForgotten deletes the rows that the register has as deleted, once a seek owes every table. That is the remedy

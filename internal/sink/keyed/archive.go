@@ -129,7 +129,7 @@ func (w *Writer) fits(a arrival, h *holding) bool {
 		return false
 	case a.KeyColumns == nil && h.TableID != a.Id && a.change.GetSnapshot(): // Its rows come again under other keys.
 		return false
-	case h.TableID != a.Id && a.departed[h.TableID]:
+	case h.TableID != a.Id && (a.departed[h.TableID] || h.SubscriptionID != w.part.ID):
 		return false
 	case a.change == nil && h.TableID < a.Id: // No schema change has said that this later table goes on in the rows.
 		return false
@@ -181,6 +181,15 @@ func (w *Writer) findDisplaced(arrivals []arrival) (ids []int64) {
 		}
 	}
 	return ids
+}
+
+// disown follows DDLs that nobody has seen. Until its table is defined again, each holding counts as another subscription's.
+func (w *Writer) disown() {
+	for place, h := range w.holdings {
+		disowned := *h
+		disowned.SubscriptionID = 0
+		w.setHolding(place, &disowned)
+	}
 }
 
 // rehouse gives each table its own rows in its place, or those of an earlier table of its name, or none.

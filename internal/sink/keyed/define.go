@@ -66,6 +66,9 @@ func (w *Writer) Define(s destination.Schema) error {
 	} else {
 		err = w.followChange(s, step.Defined, vacated)
 	}
+	if err == nil && s.Unseen {
+		w.disown()
+	}
 	if err == nil {
 		err = w.rehouse(arrivals)
 	}

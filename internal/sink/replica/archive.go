@@ -84,7 +84,7 @@ func (w *writer) wasSwappedOut(t *Table) bool {
 // spare amends the alteration of a table that keeps its rows. next is a.next without the sink's new widenings.
 func (w *writer) spare(old, next *Table, source *fairfeedv1.Table, a *alteration) {
 	_, truncated := w.removals.tables[old.ID]
-	mayHaveDeparted := old.Inherited && w.reloads(source) // Nobody has seen the DDLs between two subscriptions.
+	mayHaveDeparted := old.Inherited && (w.reloads(source) || w.created[source.Id] != nil) // Nobody has seen the DDLs between two subscriptions.
 	if a.setsAside = truncated || mayHaveDeparted || w.unfit[source.Id] || !w.fits(old, next, a.reshaped); a.setsAside {
 		a.empty = true
 		return
@@ -168,7 +168,7 @@ func (w *writer) archive(takers map[Name]int64) error {
 		_, dropped := w.removals.tables[id]
 		switch taker := takers[t.Name]; {
 		case w.wanted[id] != nil || w.missing[t.Serial] || !w.keeps(t):
-		case w.owned[taker] != nil || taker != 0 && (w.departed[t.ID] || w.removals.unseen) || taker == 0 && dropped:
+		case w.owned[taker] != nil || taker != 0 && (w.departed[t.ID] || w.removals.unseen || t.Departed) || taker == 0 && dropped:
 			w.due[id] = true
 			err = w.setAside(id)
 		case taker == 0 && t.abandoned():
@@ -176,7 +176,7 @@ func (w *writer) archive(takers map[Name]int64) error {
 		case taker == 0:
 			delete(w.due, id)
 			w.noteAltered(id)
-			t.PhysicalIDs = nil
+			t.PhysicalIDs, t.Departed = nil, w.removals.unseen
 			w.progress.forget(t.ID)
 			err = w.step(intent{Removed: []Name{t.Name}, Added: []*Table{t}}, w.unmarkAll(t))
 		}

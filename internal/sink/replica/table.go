@@ -55,6 +55,8 @@ type Table struct {
 	DefinedTS uint64 `json:",omitempty"`
 	// FormerName is the name that the source's table had before its last rename.
 	FormerName Name `json:",omitzero"`
+	// Departed says that it was abandoned after DDLs which nobody has seen.
+	Departed bool `json:",omitempty"`
 	// Inherited says that its columns and rows have the ids of another table than ID, which another subscription has followed.
 	Inherited bool `json:",omitempty"`
 }
