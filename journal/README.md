@@ -44,4 +44,4 @@ Every design that is not named above stands.
 | Right copies of tables | [Debts that follow tables](debts-follow-tables.md), [proving what an import left alone](proving-imports.md), [a million tables](a-million-tables.md), [the allow-list](allow-list.md) and [its replays](replays.md), [green means complete](incomplete.md), [rules that follow renames](lineage.md), [tables that are held back](held-tables.md), [sealed positions](sealed-positions.md), [the replicas' rules](replica-rules.md), [partitions when a key changes](partitions-across-keys.md), [a topic that has had every row](only-what-it-wrote.md), which replaces the inherited rows |
 | CPU, memory and size | [Where the main job's time goes](where-the-time-goes.md), [and at the cliff](at-the-cliff.md), [what tips a run over it](what-tips-a-run.md), [the hot range traced](hot-range-traced.md), [separate machines](separate-machines.md), [the final runs](final-runs.md), [what a change costs](roofline.md), [where the CPU goes](cpu.md), [what a page costs](page-costs.md), [copying pages less](page-copies.md), [small pullers](small-pullers.md), [memory over time](memory.md), [the memory limit](memory-limit.md), [breadth](breadth.md), [many consumers](many-consumers.md), [idle subscriptions](idle-subscriptions.md), [compression](compression.md), [packing changes](packing.md), [joined legs](joined-legs.md), [frames](frames.md), [the next limit](next-limit.md) |
 | The lab | [Computed data](lab-computed-data.md), [replication](lab-replication.md), [TiKV's oddities](lab-awkwardness.md), [limited links and CPU](lab-limits.md), [waste and the work that waits](lab-amplification.md), [two checks among faults](lab-checks-among-faults.md), [a SQL front](sql-front.md), [computed tables](lab-tables.md), [its own cost](lab-cost.md), [a tape of writes, and slow readers](lab-tape.md), [followers](lab-zones.md), [the checker](checker.md), [cores, and the checker's cost](lab-cores-and-checker.md), [slow machines and zones](lab-slow-machines.md), [checking rolling snapshots](lab-rolling-and-changes.md) |
-| Evidence | [What broke](what-broke.md), [an independent check](independent-check.md), [the last check](last-check.md), [the bugs that the README lacked](known-bugs-settled.md), [the product or the check?](checks.md), [what the campaigns found](campaigns.md), [whose doing lag is](lag-past-5-s.md), [a review of changed tests](checks-reviewed.md) and [of those of withholding](withholding-reviewed.md), [where the manual contradicted itself](contradictions.md), [the history check's runs](history-runs.md) and [its tables](history-of-tables.md), [reading TiKV's source](tikv-audit.md), [other systems](peers.md), [the baseline](baseline.md), [the latest comparisons](comparisons.md), [earlier measurements](measurements.md), [what the fixes cost](cost-of-fixes.md), [the manual's order](manual.md) |
+| Evidence | [What broke](what-broke.md), [an independent check](independent-check.md), [the last check](last-check.md), [the record check after the fixes](record-check.md), [the bugs that the README lacked](known-bugs-settled.md), [the product or the check?](checks.md), [what the campaigns found](campaigns.md), [whose doing lag is](lag-past-5-s.md), [a review of changed tests](checks-reviewed.md) and [of those of withholding](withholding-reviewed.md), [where the manual contradicted itself](contradictions.md), [the history check's runs](history-runs.md) and [its tables](history-of-tables.md), [reading TiKV's source](tikv-audit.md), [other systems](peers.md), [the baseline](baseline.md), [the latest comparisons](comparisons.md), [earlier measurements](measurements.md), [what the fixes cost](cost-of-fixes.md), [the manual's order](manual.md) |
