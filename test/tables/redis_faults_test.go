@@ -323,6 +323,28 @@ func (c redisCase) skipARotation() {
 	}
 }
 
+// The table has left the rules between two subscriptions, and the next of its name comes only later.
+func (c redisCase) missARotation() {
+	open := func(session uint64, listed ...*fairfeedv1.Table) bareWriter {
+		part := sinktest.Part(session)
+		part.ID, part.Skips.Delete = part.ID+session, true
+		part.Delivers = func(context.Context, string, uint64) (bool, error) { return false, nil }
+		sinktest.Owe(&part, func() keys.Set { return keys.Set{keys.Everything} })
+		w := c.openBare("set=k:{table}:{key}", part)
+		w.Begin(session)
+		check(c.t, w.Define(sinktest.Listing(listed...)))
+		return w
+	}
+	w := open(1, sinktest.Table(1, "other"), sinktest.Table(2, "log"))
+	check(c.t, errors.Join(w.put(sinktest.Row(2, 1, "kept", 2)), w.reach(1, 3)))
+	w = open(2, sinktest.Table(1, "other"))
+	created := destination.Schema{TS: 4, Changes: []*fairfeedv1.TableChange{{After: sinktest.Table(3, "log")}}}
+	check(c.t, errors.Join(w.Define(created), w.put(sinktest.Row(3, 1, "new", 5)), w.reach(2, 6)))
+	if all := fmt.Sprint(c.redis.values("k:")); !strings.Contains(all, "kept") || !strings.Contains(all, "new") {
+		c.t.Errorf("Redis has %s", all)
+	}
+}
+
 func (c redisCase) repartitionWithNoKey() {
 	const split = "ALTER TABLE log REORGANIZE PARTITION %s INTO (PARTITION p%d VALUES LESS THAN (%[2]d), PARTITION %[1]s VALUES LESS THAN (%[3]d))"
 	mustHaveEachOnce := func() {

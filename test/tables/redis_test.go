@@ -32,7 +32,7 @@ func TestRedis(t *testing.T) {
 		"refusals": redisCase.mendManyRefusedRows, "large": redisCase.verifyLargeRowsAfterDDLs, "archived": redisCase.stayAnArchive,
 		"rerouted": redisCase.routeInASnapshot, "narrowed": redisCase.narrowDuringASwap, "orphaned": redisCase.dieBetweenARowAndItsRename,
 		"stale": redisCase.followAnOwnerThatKeptNoHoldings, "skipped": redisCase.skipARotation, "keyless": redisCase.repartitionWithNoKey,
-		"twins": redisCase.respellAnArchivesKey, "replayed": redisCase.replayNarrowerColumns,
+		"twins": redisCase.respellAnArchivesKey, "replayed": redisCase.replayNarrowerColumns, "missed": redisCase.missARotation,
 		"encrypted": func(c redisCase) { c.speakTLS(secrets) },
 	} {
 		each.run(name, func(t *testing.T) {

@@ -180,13 +180,15 @@ func TestOpenSearch(t *testing.T) {
 		"types": searchCase.mapEveryType, "refused": searchCase.meetAStrictMapping, "lost": searchCase.loseAnIndex,
 		"verified": searchCase.verifyAndRepair, "back": searchCase.seekBack, "replayed": searchCase.repeatAPut,
 		"shard": searchCase.loseAShard, "dropped": searchCase.restoreADroppedTable, "beside": searchCase.restoreBesideAnIndex,
-		"unvouched": searchCase.loseAnIndexWithNoWatermark, "limited": searchCase.meetALimitOnRequests, "idle": searchCase.inspectManyIndexes,
+		"unvouched": searchCase.loseAnIndexWithNoWatermark, "limited": searchCase.meetALimitOnRequests,
 		"dotted": searchCase.mapDottedNames, "closed": searchCase.closeIndexes, "moved": searchCase.moveRowsThereAndBack,
 		"piped": searchCase.moveThroughAPipeline, "partial": searchCase.moveRowsWithNoSource, "remapped": searchCase.remapAnArchive,
 		"readded": searchCase.addAnArchivesColumnAgain,
 	} {
 		run(name, play)
 	}
+	each.Wait()
+	run("idle", searchCase.inspectManyIndexes) // The server changes one index at a time, and others' changes would time out behind these.
 	each.Wait()
 	run("stateless", searchCase.loseTheStatesIndex) // The others have their states there too.
 	each.Wait()
