@@ -56,7 +56,7 @@ In 90002 one node led nearly every shard. We timed its two slots for three spell
 So the slots do turn, but among starved processes each task and each grant takes many times as long. With two slots the weights decide nothing, since a class that holds none gets the next.
 Keeping polls off the slots until they are late could give pages about twice as much. It was not built: it adds up to a second to those keys' lag, and polls have their windows on a machine that keeps up.
 
-They were played again on four cores that other work shared, at a load of 100 to 320, so these runs say nothing of the slots. With the default extras 90002 passed, though it was not fresh after 115 s, and 91052 broke `delivered` for one stream.
+They were played again on four cores that other work shared, at a load of 100 to 320, so these runs say nothing of the slots. With the default extras 90002 passed, though it was not fresh after 115 s, and 91052 broke `delivered` for one stream, and passed on a later build.
 With `--extras all`, 91052, 96136 and 880104 broke it for 93, 75 and 56, and earlier runs of the last two were cut off. None broke `genuine`, `previous-values` or any other promise of the rows. In 96136 [a puller did not exit](../leads.md#seen-in-the-last-runs).
 
 **Test.** `catalog.TestASnapshotThatKeepsBeginningAgainLosesItsPlaceOnceItHasHadItsTurn`.
