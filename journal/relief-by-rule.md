@@ -73,6 +73,7 @@ Seeds 79101 to 79115 ran three at a time, on four cores of a machine at a load o
 | A puller that gains needs no relief | One gained 1% a second for 100 s, beside an idle one |
 | Stored shares can stand in for limits that have lapsed | Failures rose from about 6 days in 1,500 to 13 |
 | A try should give only what the load needs | No better than a whole share, and it needed more code |
+| What keys cost the pullers with room can size those pullers too | The model liked it, but has no fixed costs. A real puller with few keys and all second copies then seemed unable to take more. The reproduction of [the idle puller](bugs/recovered-puller-never-gets-work.md) failed twice on starved cores, and a unit test showed the fault |
 | Tries should be 40 s apart | A recovered puller then waited too long: 8 days of 1,600 failed, where 6 had |
 | A recut that takes nothing from a strained puller is useless | Emptying a third puller was sometimes the step that let the next one help |
 | A failed try should wait three times as long, as a stream's does | Not built: a puller that had really recovered would then idle for minutes. So while the load does not fit, tries repeat |

@@ -20,26 +20,27 @@ type Usage struct{ Use, Limit float64 }
 
 // Measured returns a resource that the pullers use so under l. Its shares are the weights that would fill them.
 // A puller's use for each unit of weight comes from its own figures, which show wide rows, gateways' streams and a slow
-// processor. The usual cost is mixed in for a puller that owns next to nothing. It also bounds the share of one that is
-// over capacity, since what that one needs is a guess. One that is full has room for no more than it owns.
+// processor. The cluster's mean is mixed in for a puller that owns next to nothing, and counts equally once one is
+// over capacity, since much of another's use may not grow with its keys. One that is full has room for no more than it owns.
+// What one that is over capacity needs is a guess, so its keys cost at least what they cost the pullers that have room.
 func (l Layout) Measured(weights *Profile, usage map[string]Usage) Resource {
-	owned, shares := l.Owned(weights), Shares{}
-	mixed := 0.1 * weights.Total() / float64(len(usage))
-	all, use, weight := 1e-9, 0.0, 0.0 // a resource that nobody uses has room for any weight, but not an infinite one
+	owned, meanOwned, shares := l.Owned(weights), weights.Total()/float64(len(usage)), Shares{}
+	meanUse, mixed := 1e-9, 0.1 // a resource that nobody uses has room for any weight, but not an infinite one
+	var roomyUse, roomyOwned float64
 	for puller, u := range usage {
-		if all += u.Use; u.Use < u.Limit {
-			use, weight = use+u.Use, weight+owned[puller]
+		if meanUse += u.Use / float64(len(usage)); u.Use > u.Limit {
+			mixed = 1
+		} else if u.Use < u.Limit {
+			roomyUse, roomyOwned = roomyUse+u.Use, roomyOwned+owned[puller]
 		}
 	}
-	cost := all / weights.Total()
-	if weight > mixed { // Only those with room show all that their keys need.
-		cost = max(cost, use/weight)
-	}
 	for puller, u := range usage {
-		if u.Use > u.Limit {
-			shares[puller] = u.Limit * min(owned[puller]/u.Use, 1/cost)
-		} else if shares[puller] = u.Limit * (owned[puller] + mixed) / (u.Use + mixed*cost); u.Use == u.Limit {
-			shares[puller] = min(shares[puller], owned[puller])
+		shares[puller] = u.Limit * (owned[puller] + mixed*meanOwned) / (u.Use + mixed*meanUse)
+		if u.Use >= u.Limit && u.Use > 0 {
+			shares[puller] = min(shares[puller], owned[puller]*u.Limit/u.Use)
+		}
+		if u.Use > u.Limit && roomyUse > 0 && roomyOwned > meanOwned/2 {
+			shares[puller] = min(shares[puller], u.Limit*roomyOwned/roomyUse)
 		}
 	}
 	return Resource{weights, shares}

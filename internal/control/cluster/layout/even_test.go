@@ -37,3 +37,16 @@ func TestASmallMoveIsWorthItOnlyWhereLittleRoomIsLeft(t *testing.T) {
 		}
 	}
 }
+
+// Second copies and merged streams cost a puller as much with few keys as with many.
+func TestANearlyIdlePullerIsNotJudgedByWhatItsFewKeysSeemToCost(t *testing.T) {
+	weights, pullers := new(Profile), []string{"idle", "full"}
+	for shard := range 1000 {
+		weights.AddShards(fmt.Sprintf("k%04d", shard), 1)
+	}
+	plan := Layout{{Pullers: pullers[:1]}, {Start: "k0080", Pullers: pullers[1:]}}
+	cpu := plan.Measured(weights, map[string]Usage{"idle": {Use: 0.12, Limit: 1}, "full": {Use: 0.2, Limit: 0.15}})
+	if fullness := cpu.Fullness(pullers); fullness > 0.7 {
+		t.Errorf("the load is said to take %.2f of the two", fullness)
+	}
+}
