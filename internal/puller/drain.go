@@ -24,6 +24,7 @@ func (p *Puller) Drain(ctx context.Context, advanced func()) error {
 	}
 	advanced()
 	p.awaitHeirs(ctx, advanced)
+	advanced()
 	awaitNone(ctx, p.legs.Readers, advanced)
 	return context.Cause(ctx)
 }

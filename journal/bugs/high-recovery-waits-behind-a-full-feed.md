@@ -14,7 +14,8 @@ The test is of bytes and not of delay: a puller that is late for want of CPU oft
 | The present queue alone | A larger burst broke the streams, and the new ones, which had no queue yet, took every slot |
 | A shard that was put off slept for a second, and each late message renewed the limit | One small `high` subscription slowed all recoveries on a slightly late stream to one a second. The status blamed a route |
 | Such shards then waited in a list of their stream's | They stayed there after `update --priority high` |
-| Shards that were lowered joined that list | They stood still, and used up the moves that a raise needed. They now stay where they are until the jam has gone |
+| Shards that were lowered joined that list | They stood still, and used up the moves that a raise needed. They now stay where they are, unless their stream has a queue too |
+| The limit lasted its minute whatever the stream did | A puller that was on time again made slow catch-ups one by one. It now ends once the stream is prompt with most of its shards |
 
 **Cost.** Such a stream's own shards recover more slowly. As many late pullers as a node has slots can still take them all.
 

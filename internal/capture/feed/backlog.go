@@ -126,7 +126,9 @@ func (n *node) limitBacklogLocked(ts uint64) {
 	bytes := n.backlog.rate(n.shards.count()) * tso.Sub(now, n.backlog.reachedTS).Seconds()
 	n.queued[n.stream/highStream].Store(int64(bytes))
 	if bytes > longCatchUpBytes {
-		n.jam.queuedAt = time.Now()
+		n.jam.queuedAt, n.jam.shards = time.Now(), max(n.jam.shards, n.shards.count())
+	} else if 2*n.shards.count() > n.jam.shards && tso.Sub(now, n.backlog.reachedTS) < drainedWithin { // A new stream is prompt only for want of shards.
+		n.jam.queuedAt, n.jam.shards = time.Time{}, 0
 	}
 	other := float64(n.queued[1-n.stream/highStream].Load()) // Of a node's two streams, the one that has more queued ends.
 	if bytes >= other && reasonToEnd(queuedAtNode{bytes + other, n.feed.slots.FeedShare(n.id)}) == endBacklog {

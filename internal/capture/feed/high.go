@@ -88,7 +88,8 @@ func (f *Feed) changeStreams() {
 			}
 			continue
 		}
-		if ordinary := f.nodes[s.route.Node]; !f.mayRegisterAgain(s) || s.high && ordinary != nil && ordinary.jammedLocked() {
+		ordinary := f.nodes[s.route.Node] // A lowered shard would stand still behind a jam, and does no harm where it is while that stream has no queue.
+		if !f.mayRegisterAgain(s) || s.high && ordinary != nil && ordinary.jammedLocked() && ordinary.queued[1].Load() <= longCatchUpBytes {
 			barred = append(barred, s.Span())
 			continue
 		}

@@ -150,5 +150,26 @@ func TestLoweredShardsStayOffAJammedStreamAndHoldUpNoRaise(t *testing.T) {
 		if high := r.nodes[1|highStream].shards.count(); high != len(routes) {
 			t.Errorf("the high stream has %d shards of %d", high, len(routes))
 		}
+		r.nodes[1].queued[1].Store(100 << 20)
+		for range 2 {
+			r.changeStreams()
+			r.reroute()
+		}
+		if r.nodes[1|highStream].shards.count() == len(routes) {
+			t.Error("no lowered shard has left a high stream that has a queue")
+		}
+	})
+}
+
+func TestAJamEndsOnceTheStreamIsPromptWithMostOfItsShards(t *testing.T) {
+	withRig(t, plentyOfMemory, func(r *rig) {
+		r.startLive(left)
+		for _, shards := range []int{10, 1} {
+			r.nodes[1].jam = jam{queuedAt: time.Now(), shards: shards}
+			r.pass(time.Second)
+			if r.resolve(r.Now(), left); r.nodes[1].jammedLocked() != (shards > 1) {
+				t.Errorf("with one shard of %d, jammed is %t", shards, shards == 1)
+			}
+		}
 	})
 }

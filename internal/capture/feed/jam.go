@@ -7,6 +7,8 @@ import "time"
 type jam struct {
 	// queuedAt is when the node last had a queue for this stream, or for the one before. quickAt is when a catch-up last ended quickly.
 	queuedAt, quickAt time.Time
+	// shards is the most that the stream has had with a queue. The jam ends once it is prompt with most of them.
+	shards int
 	// withheld lists the shards that wait, oldest first; some may have moved on.
 	withheld []*shard
 }

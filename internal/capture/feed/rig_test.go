@@ -419,6 +419,9 @@ func (r *rig) accountedFor(s *shard) bool {
 	case unfollowed:
 		return s.resolved == never && s.rows.Bytes() == 0
 	case backingOff, polled:
+		if s.attempt.withheld {
+			return slices.Contains(r.nodes[s.stream()].jam.withheld, s)
+		}
 		return slices.ContainsFunc(r.retries, func(e retry) bool { return e.shard == s && e.due.Equal(s.attempt.due) })
 	case parked:
 		return slices.Contains(r.nodes[s.stream()].parked, s)
