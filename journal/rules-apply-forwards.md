@@ -109,9 +109,12 @@ Seeds from 400,000,000, which are now the default, stay close to the tables that
 
 - After lost history, a table or column that has had a withheld name only in between, and has the ids that were listed. Nothing shows that. Likewise rows that a flashback has brought back there.
 - A new rule for a table that a flashback has brought back, for the time in which it had another id and name.
+- A copy that had gone before the first rule, once a command names it and prints "its last changes".
 - A rule for a tool's successor, for the time after that swap was undone.
 - A column that has no rule after the command, for the time behind the stop in which an inherited rule named it. And a stop at a name that the status shows to be inherited.
 - A table that is swapped in where nothing is withheld, and that the answer names while it excludes its former name. A plain rename was excused already.
+
+An independent review found two more that had crept in, and they are gone again: a copy into any table that a stream showed, and a flashback's rows after the lost history.
 
 **The 32 histories of earlier generators** are in `testdata/histories.txt`, with two more that were expected failures, and `TestLoggedHistoriesLeakNothingAndMissNoTable` plays them under today's oracle. Sixteen, among them all of K88's and K95's, were recorded on the code in which they failed. The other sixteen came with their fixes in one commit, and were recorded there.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A flashback stopped a stream only for other ids or a regained column. The oracle took rows that a flashback undeletes for SQL's writes.
 
-**Fix.** The list notes when a change has sent more of a table. A flashback that undoes a DDL of such a table stops the stream, even if the change removed the last rule, which the first fix missed. The note goes at the first command after the GC safepoint has passed it.
+**Fix.** The list notes when a change has sent more of a table. A flashback that undoes a DDL of such a table stops the stream, even if the change removed the last rule, which the first fix missed, and the second for a table that had been dropped or renamed. The note goes at the first command after the GC safepoint has passed it.
 
 **What cannot be known.** A flashback that undoes no DDL of the table shows only as writes. Nor does anything show what a table was cleaned of before `create`. The manual has both.
 

@@ -24,7 +24,7 @@
 | 300,767,582 | An answer sent an excluded table's rows from the stop | It had replaced a table that was behind one | Only a shadow table takes over a stop |
 | 300,930,658 and 300,003,329 | `--add-table` sent a listed table's leftover without its rules | It had them only by its name, or was no longer tracked | A command stores them |
 | 300,934,180 | A replay lacked a table from before it gained a column | It then looked like a copy, and now was too wide to | Only a table that has lost the original's columns counts |
-| 300,948,185 | A restored consumer got a recovered table empty | It had strayed just before the command's position | A recovery counts too |
+| 300,948,185 and 300,201,891 | A restored consumer got a recovered table or an exchanged partition empty | It had strayed before the command's position | An id that enters the rules counts too |
 | | pt-online-schema-change's `__t_new` stopped at the swap, if `t` was only admitted | It was taken for the shadow of `_t` | It belongs to the name that has rules, and passes if both have the same |
 
 **What still stops.** A listed tool's name that gets a new id, if a DDL has since narrowed its original or made it wait, or if the last release listed it. And a tool's run on a table with a name of over 59 characters, whose cut names can stand for several tables.

@@ -143,6 +143,8 @@ type operator struct {
 	rescanned map[int64]uint64
 	// hasAsked says that a command may have made a table wait.
 	hasAsked bool
+	// hasSetRules says that columns and conditions have been set since the export.
+	hasSetRules bool
 	// changes counts those that it has applied.
 	changes int
 	// restore imports an earlier export.
@@ -365,6 +367,7 @@ func (o *operator) changeView() error {
 		return nil
 	}
 	request := &fairfeedv1.ChangeSubscriptionRequest{Columns: new(fairfeedv1.Rules), Where: new(fairfeedv1.Rules)}
+	o.hasSetRules = true
 	if o.rules.onlyKeys = o.random.IntN(3) == 0; o.rules.onlyKeys {
 		request.Columns.Rules = []string{"id"}
 	}
@@ -454,6 +457,7 @@ func (o *operator) exportOrImport() error {
 	o.logf("export")
 	export, err := o.export()
 	parts, rules := o.parts, o.rules
+	o.hasSetRules = false
 	o.restore = func() error {
 		o.logf("delete and import")
 		o.parts, o.rules, o.restore, o.hasAsked = parts, rules, nil, true
@@ -464,7 +468,7 @@ func (o *operator) exportOrImport() error {
 		})
 		if err == nil || tries > 1 && status.Code(err) == codes.NotFound { // An earlier try may have taken effect.
 			restore := func() (any, error) { return o.api.ImportSubscriptions(o.ctx, export) }
-			if _, err = insist(o.ctx, restore); strings.Contains(status.Convert(err).Message(), "has withheld data") {
+			if _, err = insist(o.ctx, restore); o.hasSetRules && strings.Contains(status.Convert(err).Message(), "has withheld data") {
 				export.Claim = true
 				_, err = insist(o.ctx, restore)
 			}

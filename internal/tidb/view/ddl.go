@@ -107,7 +107,8 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	if c.Replaced {
 		from(before, asRestored, "it was ")
 	}
-	mayBeUncleaned := c.Replaced && (r.withholds || before.name == m.byName.name) && r.list.formerSelf(c.After).GetWidenedTs() != 0
+	mayBeUncleaned := (c.Replaced || before.table == nil && c.Snapshot) && (r.withholds || m.byName.sent) &&
+		cmp.Or(r.list.gone[c.After.Id], r.list.formerSelf(c.After)).GetWidenedTs() != 0
 	switch {
 	case before.table == nil && c.Snapshot, c.Replaced && !within(schema.PhysicalIDs(c.After), schema.PhysicalIDs(c.Before)):
 		unknown = "a RECOVER, a flashback or a restore has brought it rows"

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
 // tableOf reads "ID NAME COLUMN=ID ...", or nothing. A column's id is by default its place, and the database shop.
@@ -301,10 +302,15 @@ func TestAStopGivesTheReasonOfEachTableThatItWouldSend(t *testing.T) {
 }
 
 func TestAChangeMayWithholdWhatIsYetToCome(t *testing.T) {
-	trail := TrailOf(stepsOf("> 1 t a")[0], Step{TS: 2})
-	former := must(resolve(specOf("||!shop.x*|*.*"), Command{}, trail[0]()))
-	for rules, may := range map[string]bool{"||!shop.x*;!shop.y*|*.*": true, "!tax*||!shop.x*|*.*": true, "||!shop.x*": true, "||!shop.x*;yard.*|*.*": false} {
-		if must(must(Propose(specOf(rules))).Resolve(trail, Command{Former: former, CheckedTS: 1})).MayWithhold != may {
+	trail := TrailOf(stepsOf("> 1 t a b c")[0], Step{TS: 2})
+	former := must(resolve(specOf("!c;shop.t: a||!shop.x*|*.*"), Command{}, trail[0]()))
+	for rules, may := range map[string]bool{
+		"!c;shop.t: a||!shop.x*;!shop.y*|*.*": true, "!c, !tax*;shop.t: a||!shop.x*|*.*": true, "!c;shop.t: a||!shop.x*": true,
+		"!c;shop.t: a||!shop.x*;yard.*|*.*": false, "!c;shop.t: a, b||!shop.x*|*.*": false, "shop.t: a||!shop.x*|*.*": false,
+	} {
+		spec := specOf(rules)
+		command := Command{Former: former, CheckedTS: 1, Given: Spec{Tables: filter.Without(spec.Tables, former.spec.Tables)}}
+		if must(must(Propose(spec)).Resolve(trail, command)).MayWithhold != may {
 			t.Errorf("for %q, that is not %t", rules, may)
 		}
 	}

@@ -380,7 +380,7 @@ func (m *model) publishUnknowable(former modelRules, to uint64) {
 			t.cells(func(column string, tenant, value int64) {
 				if len(m.values[value].places) > 0 && m.wasOpen(former, to, t, column, tenant) {
 					isBack := m.flashbackTS > former.ts && !slices.ContainsFunc(m.states[former.ts].tables, func(t *modelTable) bool { return t.has(value) })
-					m.values[value].release(to, func(at place) bool { return at.since > former.ts && at.since <= to || isBack })
+					m.values[value].release(to, func(at place) bool { return (at.since > former.ts || isBack) && at.since <= to })
 				}
 			})
 		}
@@ -576,7 +576,7 @@ func (m *model) checkPresent(ts uint64) {
 		waits := slices.ContainsFunc(status.Waiting, func(w Waiting) bool { return w.Database+"."+w.Name == name })
 		switch m.sentLives[t.life] = stream.Shows(ids[0]); {
 		case m.sentLives[t.life]:
-			m.granted[name] = true
+			m.granted[name] = m.granted[name] || m.grantedLives[t.life]
 		case !m.spec.follows(name):
 		case isDue:
 			m.failf("at %d, it does not send %s", ts, name)

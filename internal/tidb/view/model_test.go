@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"regexp"
@@ -549,6 +550,11 @@ func (m *model) command(given Spec, from uint64) error {
 	former := m.spec
 	m.listsGenerated = m.listsGenerated || strings.Contains(fmt.Sprint(spec.Columns), ", "+generatedName)
 	m.store(spec, resolved.List)
+	for _, line := range resolved.NewlySent { // It owes those rows anew.
+		if t := m.find(printedName(line)); t != nil {
+			maps.DeleteFunc(m.strayedTS, func(id int64, _ uint64) bool { return slices.Contains(schema.PhysicalIDs(t.Table), id) })
+		}
+	}
 	m.spec.ts, m.read = m.now(), make(map[[2]uint64]bool)
 	if m.specs = append(m.specs, m.spec); isCalm {
 		m.checkPrinted(sent, resolved, isSeek)
@@ -881,6 +887,8 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":             firstToolsSeed + 56391,
 		"a tool's name loses its rule":                            firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":         firstToolsSeed + 42916,
+		"a partition comes back just after the position":          firstToolsSeed + 201891,
+		"a dropped copy's last changes are named":                 firstToolsSeed + 37220,
 		"a leftover that is allowed is named":                     firstToolsSeed + 930658,
 		"a table has outgrown an excluded one's shape":            firstToolsSeed + 934180,
 		"a table is recovered just after the position":            firstToolsSeed + 948185,

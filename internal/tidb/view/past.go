@@ -60,6 +60,20 @@ func (s *resolver) narrows() bool {
 	return len(filter.Barred(added)) > 0 || !slices.Equal(a.Columns, b.Columns) || !within(a.Where, b.Where)
 }
 
+// hasStricterRule reports whether the command has a rule that no former one implies, or admits fewer new tables.
+// An answer's plain names of columns do not count, since the former rules would stop there again.
+func (s *resolver) hasStricterRule() bool {
+	isImplied := func(r *rule) bool {
+		return !r.narrows() || slices.ContainsFunc(s.Former.all, func(old *rule) bool {
+			if old.database.String() != r.database.String() || old.table.String() != r.table.String() || r.picksRows() {
+				return old.text == r.text
+			}
+			return old.leftOut.covers(r.leftOut, s.Differs) && (!r.hasList() || old.hasList() && r.kept.covers(old.kept, false))
+		})
+	}
+	return len(filter.Barred(s.Given.Tables)) > 0 || !within(s.Former.spec.NewTables, s.rules.spec.NewTables) || len(only(s.rules.all, isImplied)) < len(s.rules.all)
+}
+
 // carrier returns the version that goes on with v's rows, or nil.
 func (v *version) carrier() *version {
 	if v.replacement != nil && (v.next == nil || standsFor(nameOf(v.next.table), nameOf(v.table), leftover)) {

@@ -471,4 +471,9 @@ func TestAFlashbackStopsAtATableThatAChangeHasAdmitted(t *testing.T) {
 	if must(played("!b", stepsOf("> 1 t a b"), "1 |")).Check(steps[3]) == nil {
 		t.Error("it passes a table whose last rule has gone")
 	}
+	steps = stepsOf("> 1 t a b; > 2 yard.v a; 1 t a b >; >> 1 t a b")
+	rules = must(played("!b", steps[:1], "1 |"))
+	if _, err := rules.Resolve(TrailOf(trailOf(steps, 2)...), Command{Former: rules, CheckedTS: 2}); err == nil || rules.Check(steps[3]) == nil {
+		t.Error("a stream or a seek passes that table's return")
+	}
 }

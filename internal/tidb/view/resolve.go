@@ -137,8 +137,7 @@ func (r *Rules) Resolve(trail Trail, command Command) (Resolution, error) {
 	if err := cmp.Or(s.checkRenamed(), s.checkPast()); err != nil {
 		return Resolution{}, err
 	}
-	// The former rules would stop again where an answer has left out more.
-	s.MayWithhold = s.Withholds || r.withholds && (s.narrows() && !s.Differs || !within(s.Former.spec.NewTables, r.spec.NewTables))
+	s.MayWithhold = s.Withholds || r.withholds && s.hasStricterRule()
 	l.isUpgraded = s.IsUpgraded || s.isSeek && s.Former.list.isUpgraded
 	known := s.Former.list.lacks()
 	for what, until := range l.lacks() {
@@ -250,28 +249,22 @@ func (s *resolver) take(step Step) {
 	}
 }
 
+// noteStrayed also takes an id that enters the rules for one that has left them before the trail.
 func (s *resolver) noteStrayed(step Step) {
-	left := make(map[int64]bool)
-	for _, isBefore := range []bool{true, false} {
-		for _, c := range step.Changes {
-			table := c.After
-			if isBefore {
-				table = c.Before
-			}
-			if table != nil && s.rules.tables().Matches(table.Database, table.Name) {
-				for _, id := range schema.PhysicalIDs(table) {
-					left[id] = isBefore
-				}
-			}
-		}
-	}
-	for id, hasLeft := range left {
-		s.strayed[id] = s.strayed[id] || hasLeft
-	}
+	wasIn, wasFollowed, isIn := make(map[int64]bool), make(map[int64]bool), make(map[int64]bool)
 	for _, c := range step.Changes {
-		for _, id := range schema.PhysicalIDs(c.After) { // It may have left before the trail.
-			s.strayed[id] = s.strayed[id] || c.Before == nil && c.Snapshot
+		for _, id := range schema.PhysicalIDs(c.Before) {
+			wasIn[id] = s.rules.tables().Matches(c.Before.Database, c.Before.Name)
+			wasFollowed[id] = s.Former.tables().Matches(c.Before.Database, c.Before.Name)
 		}
+		for _, id := range schema.PhysicalIDs(c.After) {
+			if isIn[id] = s.rules.tables().Matches(c.After.Database, c.After.Name); c.Before == nil && c.Snapshot {
+				s.strayed[id] = true
+			}
+		}
+	}
+	for id, was := range wasIn {
+		s.strayed[id] = s.strayed[id] || was && !isIn[id] || !was && !wasFollowed[id] && isIn[id]
 	}
 }
 
@@ -405,6 +398,9 @@ func (s *resolver) admit() error {
 		v.isAnswered = is.sent && (v.stop.waits || len(v.stop.lenders) > 0) && s.names(was)
 		if !is.sent && v.lost != "" && !s.settles(v.lost, is.name) && !s.HistoryLost {
 			return s.withOthers(errLeaves(v.lost, is.name, v.entry.Waits), v)
+		}
+		if v.entry.Waits != "" && !s.rules.hasRules() && s.rules.tables().Matches(splitName(is.name)) { // It could not go on waiting.
+			return &question{problem: is.errorf("%s", v.entry.Waits).Error(), tables: []tableName{is.name}}
 		}
 		questions = append(questions, s.unanswered(v, is)...)
 		if s.print(v, was, is); s.rules.Narrows() && is.sent && !s.isSeek {
@@ -567,7 +563,7 @@ func (s *resolver) makeList(awaited []string) *list {
 	}
 	for _, all := range []map[int64]*catalogv1.ListedTable{former.list.byID, former.list.gone} {
 		for id, entry := range all {
-			if until := cmp.Or(entry.UntilTs, s.end); s.present[id] == nil && len(entry.Columns)+len(entry.Tested) > 0 && until > s.HorizonTS {
+			if until := cmp.Or(entry.UntilTs, s.end); s.present[id] == nil && (len(entry.Columns)+len(entry.Tested) > 0 || entry.WidenedTs != 0) && until > s.HorizonTS {
 				l.gone[id] = proto.CloneOf(entry)
 				l.gone[id].UntilTs = until
 			}

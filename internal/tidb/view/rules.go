@@ -97,6 +97,13 @@ func (n *names) has(name string) bool {
 	return n.plain[strings.ToLower(name)] || slices.ContainsFunc(n.patterns, func(p filter.Pattern) bool { return p.Matches(name) })
 }
 
+// covers reports whether n has all that other has, or with onlyPatterns all of its patterns.
+func (n *names) covers(other names, onlyPatterns bool) bool {
+	return !slices.ContainsFunc(other.all, func(p filter.Pattern) bool {
+		return (p.Plain == "" || !onlyPatterns) && !slices.ContainsFunc(n.all, func(own filter.Pattern) bool { return own.Covers(p) })
+	})
+}
+
 // Parse returns stored rules. It takes those for tables to be valid.
 func Parse(spec Spec) (*Rules, error) {
 	rules, err := parse(spec, len(spec.List) == 0 || spec.List[0] != strictMark)

@@ -322,7 +322,10 @@ func (o *Owner) swap(sub *subscription.Subscription, prior record, batch *writeB
 	}
 	if prior.GetSubscriptionId() != sub.ID || sub.ImportTS() > prior.GetStamp() { // Keys and tables that it has dropped may go as strays.
 		uncleared = uncleared.Union(keys.SetFromProto(prior.GetKeys()).Subtract(subscription.Covering(touched)))
-		rulesTook = rulesTook || prior.Claim != nil && !bytes.Equal(prior.RulesDigest, next.RulesDigest)
+		hasOtherRules := prior.Claim != nil && !bytes.Equal(prior.RulesDigest, next.RulesDigest)
+		if rulesTook = rulesTook || hasOtherRules; hasOtherRules && sub.ImportTS() == 0 && sub.Rules().WithholdRows() { // It was created anew, perhaps narrower.
+			next.WithheldEpoch = max(next.WithheldEpoch, sub.ID)
+		}
 	}
 	if rulesTook {
 		uncleared = uncleared.Union(keys.Set{row.AllTables})
