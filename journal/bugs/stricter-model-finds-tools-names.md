@@ -13,7 +13,7 @@
 | 300,169,509 | A copy lacked an exchanged partition's rows | The turn scanned only if no other partition was still hidden | It scans if any is freed |
 | 300,220,465 | An answer sent, from the stop, a tool's copy of an excluded table that had been swapped in | Any shadow table's swap counted as one of the copy's table | Not if the original waits |
 | 300,248,239 | A narrowing left out a listed `_users_gho` before its truncation | No tool's name vouched for its past | It does if the table keeps that name |
-| 300,377,871 and 300,399,557 | A column or a table was renamed and then dropped. A new rule for its first name left a replay its values under the second | A narrowing only went backwards | What has gone is judged by its earlier names too |
+| 300,377,871 and 300,399,557 | A column or a table was renamed and then dropped. A new rule for its first name left a replay its values under the second | A narrowing only went backwards | What has gone is judged by its earlier names too, also from before a swap, which the first fix missed |
 | 300,436,991 | An answer sent a leftover's withheld column, whose name had been exchanged | The list recorded no columns of a tool's table | It does |
 | 300,453,367 | A seek over lost history passed a shadow table whose columns had exchanged their names | `!shop._*` made it count as excluded, so it was not compared | It waits |
 | 300,527,372 | gh-ost on a subtracted table stopped the stream | A wildcard had sent an earlier `_users_del`, whose name was then listed | The command asks about that name too |
@@ -25,6 +25,7 @@
 | 300,930,658 and 300,003,329 | `--add-table` sent a listed table's leftover without its rules | It had them only by its name, or was no longer tracked | A command stores them |
 | 300,934,180 | A replay lacked a table from before it gained a column | It then looked like a copy, and now was too wide to | Only a table that has lost the original's columns counts |
 | 300,948,185 and 300,201,891 | A restored consumer got a recovered table or an exchanged partition empty | It had strayed before the command's position | An id that enters the rules counts too |
+| 300,439,030 | A flashback brought a listed id back in another table's place, and the answer sent its withheld column | It got only that table's rules | It keeps its own too |
 | | pt-online-schema-change's `__t_new` stopped at the swap, if `t` was only admitted | It was taken for the shadow of `_t` | It belongs to the name that has rules, and passes if both have the same |
 
 **What still stops.** A listed tool's name that gets a new id, if a DDL has since narrowed its original or made it wait, or if the last release listed it. And a tool's run on a table with a name of over 59 characters, whose cut names can stand for several tables.

@@ -154,6 +154,9 @@ func (r *Rules) inherit(m *move, c *fairfeedv1.TableChange, gone func() []view, 
 	if unknown != "" {
 		r.passGone(c.After, entry)
 	}
+	if self := r.list.byID[c.After.Id]; unknown != "" && before.table == nil && self != nil { // Another may have had its name meanwhile.
+		r.pass(r.under(recorded(self), self), c.After, entry, asAltered)
+	}
 	m.heir = r.under(c.After, entry)
 }
 
@@ -304,20 +307,18 @@ type question struct {
 	isInCopy bool
 }
 
-// add leaves out a table whose reason it has no room for, so that no answer is given unawares.
+// mostNamed bounds a question's tables, since some clients take no status of over 8 KB.
+const mostNamed = 40
+
+// add gives the table's reason too, so that no answer is given unawares.
 func (q *question) add(name tableName, why string) {
-	const mostReasons = 8
-	if why != "" && why != q.why {
-		if len(q.others) == mostReasons {
-			return
-		}
+	if why != "" && why != q.why && len(q.tables) < mostNamed {
 		q.others = append(q.others, fmt.Sprintf("; as for %s, %s", spell(name), why))
 	}
 	q.tables = append(q.tables, name)
 }
 
 func (q *question) Error() string {
-	const mostNamed = 40 // Some clients take no status of over 8 KB.
 	var keep, drop []string
 	for _, name := range q.tables[:min(len(q.tables), mostNamed)] {
 		keep, drop = append(keep, tableFlag("--add-table", name)), append(drop, tableFlag("--remove-table", name))

@@ -315,3 +315,15 @@ func TestAChangeMayWithholdWhatIsYetToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopNamesEachOfADozenTablesThatAreSwappedIn(t *testing.T) {
+	var tables, swaps []string
+	for i := 1; i <= 12; i++ {
+		tables = append(tables, fmt.Sprintf("> %d t%[1]d a", i))
+		swaps = append(swaps, fmt.Sprintf("%d t%[1]d a > %[1]d yard.t%[1]d a, %d yard.n%[1]d a > %[2]d t%[1]d a", i, 100+i))
+	}
+	steps := stepsOf(strings.Join(tables, ",") + ";" + strings.Join(swaps, ","))
+	if stop := must(played("||!shop.x*", steps[:1])).Check(steps[1]); strings.Count(fmt.Sprint(stop), "--add-table") != 12 {
+		t.Errorf("it gives %v", stop)
+	}
+}

@@ -887,6 +887,7 @@ func TestHistoriesThatOnceLeaked(t *testing.T) {
 		"a sent shadow table replaces one that waits":             firstToolsSeed + 56391,
 		"a tool's name loses its rule":                            firstToolsSeed + 50424,
 		"a flashback gives an id back under another name":         firstToolsSeed + 42916,
+		"a listed id comes back in another table's place":         firstToolsSeed + 439030,
 		"a partition comes back just after the position":          firstToolsSeed + 201891,
 		"a dropped copy's last changes are named":                 firstToolsSeed + 37220,
 		"a leftover that is allowed is named":                     firstToolsSeed + 930658,

@@ -416,9 +416,12 @@ func (s *resolver) barredColumns(v *version) map[string]bool {
 			v.barred[name] = true
 		}
 	}
-	if v.previous != nil && len(s.barredColumns(v.previous)) > 0 {
-		for origin, column := range origins(v.previous.table, v.table, asAltered) {
-			if v.previous.barred[strings.ToLower(origin.Name)] {
+	for _, earlier := range []*version{v.previous, v.replaced} {
+		if earlier == nil || len(s.barredColumns(earlier)) == 0 {
+			continue
+		}
+		for origin, column := range origins(earlier.table, v.table, pairingOf(earlier == v.previous)) {
+			if earlier.barred[strings.ToLower(origin.Name)] {
 				v.barred[strings.ToLower(column.Name)] = true
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	fairfeedv1 "github.com/fairfeed/fairfeed/api/fairfeed/v1"
+	"github.com/fairfeed/fairfeed/internal/base/testtool"
 	"github.com/fairfeed/fairfeed/internal/tidb/filter"
 )
 
@@ -471,9 +472,28 @@ func TestAFlashbackStopsAtATableThatAChangeHasAdmitted(t *testing.T) {
 	if must(played("!b", stepsOf("> 1 t a b"), "1 |")).Check(steps[3]) == nil {
 		t.Error("it passes a table whose last rule has gone")
 	}
+	if must(played("!b", stepsOf("> 1 t a b"), "1 |", "1 ||-shop.t", "1 ||shop.t")).Check(Step{TS: 9, Changes: steps[3].Changes}) == nil {
+		t.Error("it passes that table once it has been removed and added")
+	}
 	steps = stepsOf("> 1 t a b; > 2 yard.v a; 1 t a b >; >> 1 t a b")
 	rules = must(played("!b", steps[:1], "1 |"))
 	if _, err := rules.Resolve(TrailOf(trailOf(steps, 2)...), Command{Former: rules, CheckedTS: 2}); err == nil || rules.Check(steps[3]) == nil {
 		t.Error("a stream or a seek passes that table's return")
 	}
+}
+
+func TestADroppedColumnIsJudgedByItsNameFromBeforeASwap(t *testing.T) {
+	steps := stepsOf("> 1 t a b; 1 t a b > 1 t a x; > 2 _t_new a x; 1 t a x > 1 _t_old a x, 2 _t_new a x > 2 t a x; 1 _t_old a x >; 2 t a x > 2 t a")
+	if sent, _ := sentAt(must(played("", steps, "1 shop.t: !b")), steps, 5); sent != "t(a)" {
+		t.Errorf("it sends %s", sent)
+	}
+}
+
+func TestAnAnswerCountsFromTheFirstOfTwoSwaps(t *testing.T) {
+	steps := stepsOf("> 1 t a; > 2 yard.t a; 1 t a > 1 yard.u a, 2 yard.t a > 2 t a; 2 t a > 2 yard.t a, 1 yard.u a > 1 t a")
+	var wrong error
+	if sent, _ := sentAt(must(played("||!shop.x*", steps, "2 ||!shop.x*;shop.t")), steps, 4); sent != "t(a)" {
+		wrong = fmt.Errorf("after the second it sends %q", sent)
+	}
+	testtool.KnownIssue(t, "second-swap-voids-the-answer", wrong)
 }

@@ -61,6 +61,8 @@ type version struct {
 	// It came from previous, and became next. replacement took its name, or namesake did after it was dropped.
 	// revived has got its id back by a flashback, after it had taken another.
 	previous, next, replacement, namesake, revived *version
+	// replaced had its name.
+	replaced *version
 	// isRestored says that a flashback has put it in place.
 	isRestored bool
 	// taken has the physical ids with rows that an exchange has brought from a table of which the command withholds more.
@@ -222,7 +224,7 @@ func (s *resolver) take(step Step) {
 			former.revived = v
 		}
 		if holder := holders[nameOf(c.After)]; holder != nil && holder != v.previous {
-			holder.replacement = v
+			holder.replacement, v.replaced = v, holder
 		} else if last := s.named[nameOf(c.After)]; last != nil && s.dropped[last.table.Id] == last && last.next == nil {
 			last.namesake = v
 		}
@@ -553,7 +555,7 @@ func (s *resolver) makeList(awaited []string) *list {
 			entry.WidenedTs = ts
 		}
 		switch delete(l.byName, v.name); {
-		case v.sent && r.withholds, r.excludes(v.name), v.leftoverOf != "", v.sent && entry.WidenedTs != 0, concerns && len(entry.Columns) > 0,
+		case v.sent && r.withholds, r.excludes(v.name), v.leftoverOf != "", entry.WidenedTs != 0, concerns && len(entry.Columns) > 0,
 			narrowsMore(entry) && (concerns || r.allows(v.name, nil) || r.originalOf(v.name) != ""):
 			l.byName[v.name] = entry
 		}
