@@ -167,7 +167,7 @@ FROM files f WHERE NOT EXISTS (
 -- But if a later reload has given the table other columns, the file keeps those from before it.
 -- So it does its own, if a seek has gone back to before one of them.
 -- A rename takes along all the files that the former name has, and so does a departed table once another takes its name.
--- With no key, nothing tells the rows that a reload has moved, or a DDL that a seek skipped, from their copies. So those are a table of their own.
+-- With no key, nothing tells the rows that a reload has moved, or a DDL that a seek skipped, from their copies. So those are a table of their own, as are the rows of a former key.
 CREATE TEMP TABLE archived_tables AS
 WITH RECURSIVE versions AS (
     SELECT *, {epoch: epoch, ts: ts} AS version, {ts: ts, columns: columns, primary_key: [p.column FOR p IN [i.parts FOR i IN source.indexes IF i.primary][1]]} AS shape,
@@ -206,7 +206,8 @@ skipped AS (
     JOIN (SELECT version, epoch, whole, unnest([[id::VARCHAR], [database, name]]) AS link FROM versions) n ON n.link = o.link AND n.version > o.version
     GROUP BY o.id, o.physical_id HAVING arg_min(n.whole AND n.epoch > o.epoch, (n.version, n.whole))),
 named AS (
-    SELECT home[1] AS database, home[2] || if(EXISTS (FROM skipped s WHERE s.id = o.id AND s.physical_id = o.physical_id) OR shape.primary_key IS NULL AND EXISTS (
+    SELECT home[1] AS database, home[2] || if(shape.primary_key IS DISTINCT FROM first(shape.primary_key) OVER (PARTITION BY home ORDER BY version DESC)
+        OR EXISTS (FROM skipped s WHERE s.id = o.id AND s.physical_id = o.physical_id) OR shape.primary_key IS NULL AND EXISTS (
             FROM reloads r WHERE r.physical_id = o.physical_id AND NOT list_contains(r.physical_ids, r.physical_id) AND (r.epoch, r.ts) > (o.epoch, o.ts)
         ), '_archived', '') AS name, id, physical_id, epoch, ts, shape
     FROM last_owners o JOIN homes USING (id, physical_id))

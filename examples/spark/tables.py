@@ -149,7 +149,8 @@ class Place:
         """Returns each name's files by their version and the definition that they are read by, the newest first.
 
         A file belongs to the last definition in which its table had the file's physical id.
-        With no key, nothing tells the rows that a reload has moved, or a DDL that a seek skipped, from their copies. So those are a table of their own.
+        With no key, nothing tells the rows that a reload has moved, or a DDL that a seek skipped, from their copies. So those are a table
+        of their own, as are the rows of a former key.
         """
         last: dict[tuple[str, str], Definition] = {}
         reloads: dict[str, list[Definition]] = defaultdict(list)
@@ -162,6 +163,14 @@ class Place:
                 reloads[physical_id].append(d)
         moves, departed = self._find_moves()
 
+        def home_of(owner: Definition) -> Name:
+            home, since = name_of(owner.table), owner.version
+            while move := next((move for move in moves.get(home, []) if move[0] >= since), None):
+                _, since, home = move
+            return home
+
+        keys = {home_of(owner): owner.table["primary_key"] for owner in sorted(last.values(), key=lambda d: d.version)}
+
         @cache
         def was_skipped(table_id: str, physical_id: str) -> bool:
             """Whether the first definition without a physical id is in the list of a later epoch."""
@@ -173,11 +182,10 @@ class Place:
         groups: dict[tuple[Name, Version, bool, int], tuple[Json, list[File]]] = {}
         for file in (file for files in self.files.values() for file in files):
             owner = last[file.definition.table["id"], file.physical_id]
-            (database, name), since = name_of(owner.table), owner.version
-            while move := next((move for move in moves.get((database, name), []) if move[0] >= since), None):
-                _, since, (database, name) = move
+            database, name = home_of(owner)
             moved = any(file.physical_id not in d.table["physical_ids"] and d.version > owner.version for d in reloads[file.physical_id])
-            if not owner.table["primary_key"] and (moved or was_skipped(owner.table["id"], file.physical_id)):
+            key = owner.table["primary_key"]
+            if key != keys[database, name] or not key and (moved or was_skipped(owner.table["id"], file.physical_id)):
                 name += "_archived"
             table = read_by(file, owner, reloads[file.physical_id]).table
             groups.setdefault(((database, name), owner.version, table is owner.table, id(table)), (table, []))[1].append(file)

@@ -8,4 +8,6 @@
 
 **Fix.** They also do so if the first definition without the id is in a later epoch's list. That cannot be told from a skipped `TRUNCATE`, whose rows go apart too, as in a replica.
 
-**Test.** `files.TestRowsWithNoKeyThatASkippedDDLHasMovedAreReadApart`.
+A later test found that former ids' rows came twice too, with NULL for their key, once its column was renamed. Nothing in the files says that two ids' columns are the same, so those go apart as well.
+
+**Test.** `files.TestTheRowsOfAFormerKeyAreReadApart`, and `files.TestRowsWithNoKeyThatASkippedDDLHasMovedAreReadApart`.

@@ -6,6 +6,6 @@
 
 **Cause.** A mirror deletes the rows under their former keys, and an archive spared them in place.
 
-**Fix.** They are [set aside](rotated-table-overwrites-kept-records.md), unless the keys are sure to have the same bytes, as a wider integer does in canal-json.
+**Fix.** They are [set aside](rotated-table-overwrites-kept-records.md), unless the keys are sure to have the same bytes, as a wider integer does in canal-json. The first version went by the table's id, and so missed the same change by gh-ost. It now goes by the name.
 
 **Test.** `kafka.TestAnArchiveSetsAsideTheRowsWhoseKeysGetAnotherForm`.

@@ -209,6 +209,19 @@ func TestRowsWithNoKeyThatASkippedDDLHasMovedAreReadApart(t *testing.T) {
 	h.expectFromBoth("moved=live", "moved_archived=live", "seen=kept")
 }
 
+func TestTheRowsOfAFormerKeyAreReadApart(t *testing.T) {
+	t.Parallel()
+	first, truncated := sinktest.Table(1, "t"), sinktest.Table(2, "t")
+	h := newHistory(t, sinkkind.Skips{Truncate: true}, first)
+	h.write(noted(1, 1, "kept"))
+	h.ddl(truncation(first, truncated))
+	h.write(noted(2, 1, "live"))
+	h.ddl(&fairfeedv1.TableChange{Before: truncated, After: edited(truncated, func(t *fairfeedv1.Table) {
+		t.Columns[0].Name, t.Indexes[0].Parts[0].Column = "code", "code"
+	})})
+	h.expectFromBoth("t=1|live", "t_archived=1|kept")
+}
+
 func TestReadersGiveAnAddedColumnsDefaultToTheRowsOfItsOwnMarker(t *testing.T) {
 	t.Parallel()
 	table := sinktest.Table(1, "t")

@@ -35,7 +35,7 @@ type told struct {
 	// Ahead says that the stream has since gone back to before TS. Round counts the times that it had gone back.
 	Ahead bool `json:"ahead,omitempty"`
 	Round int  `json:"round,omitempty"`
-	// Departed says that a list has lacked it after DDLs which nobody has seen.
+	// Departed says that it has left the stream with its rows, or may have. That outlasts the subscription's notes.
 	Departed bool `json:"departed,omitempty"`
 	// Partitioned is false for a table that has partitions only at the source, since readers keep rows that fit none.
 	Partitioned bool `json:"partitioned,omitempty"`

@@ -35,7 +35,7 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		return nil
 	}
 	online, renamed, removed, lost := map[int64]bool{}, map[int64]bool{}, map[int64]bool{}, map[addressed.Name][]int64{}
-	rekeyed := map[int64]bool{}
+	addresses := map[addressed.Name]string{}
 	for _, c := range s.Changes {
 		online[c.Before.GetId()] = c.OnlineChange
 		for _, id := range schema.Removed(c) {
@@ -48,8 +48,8 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		if t != nil && t.Id == held.TableID && t.FullName() != entry.Name && !online[t.Id] {
 			renamed[t.Id] = true
 		}
-		if t != nil && t.FullName() == entry.Name && !w.tables.IsAhead(entry.Entry) && !w.keepsKeys(t, held, entry.Address) {
-			rekeyed[t.Id] = true
+		if !w.tables.IsAhead(entry.Entry) && w.tables.Spares(id) {
+			addresses[entry.Name] = entry.Address
 		}
 		if !removed[id] && !w.tables.IsAhead(entry.Entry) && (t == nil || t.FullName() != entry.Name) {
 			lost[entry.Name] = append(lost[entry.Name], id)
@@ -62,11 +62,15 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 	for _, id := range defined {
 		t := w.tables.ByID[id]
 		var moving keys.Set
-		switch held := w.register.spreads[t.FullName()]; {
+		held, former := w.register.spreads[t.FullName()], addresses[t.FullName()]
+		if former == "" && held.LeftIn != "" && w.returns(t) {
+			former = held.Address
+		}
+		switch {
 		case held.TableID != 0 && held.TableID != t.Id && (held.LeftIn != "" || renamed[t.Id]),
-			held.TableID == t.Id && rekeyed[t.Id], s.Listed != nil && w.replaysNarrower(t.Table.Table):
+			held.TableID != 0 && former != "" && !w.keepsKeys(t, held, former), s.Listed != nil && w.replaysNarrower(t.Table.Table):
 			moving = keys.Set{keys.Everything}
-		case held.TableID == t.Id && held.LeftIn != "" && w.missedDeletes(t):
+		case held.TableID == t.Id && held.LeftIn != "" && !w.part.Skips.Delete && w.returns(t): // Those rows have missed its deletes.
 			if moving = (keys.Set{keys.Everything}); s.Listed != nil {
 				if err := w.secure(schema.PhysicalIDs(t.Table.Table)); err != nil {
 					return err
@@ -75,6 +79,7 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 		case t.KeyColumns == nil: // Rows that get other ids come again under other keys.
 			moving = row.Ranges(lost[t.FullName()])
 		}
+		delete(addresses, t.FullName())
 		if delete(lost, t.FullName()); len(moving) > 0 {
 			if err := w.moveAside(t, moving); err != nil {
 				return err
@@ -88,16 +93,16 @@ func (w *tableWriter) makeWay(s destination.Schema, vacated, defined []int64) er
 func (w *tableWriter) noteDeparted(s destination.Schema, vacated []int64) {
 	for _, id := range vacated {
 		name := w.register.tables[id].Name
-		if held := w.register.spreads[name]; s.Unseen && w.tables.ByID[id] == nil && held.Told != nil && !held.Told.Departed {
+		if held := w.register.spreads[name]; (s.Unseen || s.Departed[held.TableID]) && w.tables.ByID[id] == nil && held.Told != nil && !held.Told.Departed {
 			held.Told.Departed = true
 			w.putSpread(name, held)
 		}
 	}
 }
 
-// missedDeletes reports whether t returns to a name under which its rows have not had the deletes that the archive follows.
-func (w *tableWriter) missedDeletes(t *table) bool {
-	return !w.part.Skips.Delete && !slices.ContainsFunc(schema.PhysicalIDs(t.Table.Table), func(id int64) bool {
+// returns reports whether t has been away from its name, other than later in the stream.
+func (w *tableWriter) returns(t *table) bool {
+	return !slices.ContainsFunc(schema.PhysicalIDs(t.Table.Table), func(id int64) bool {
 		entry := w.register.tables[id]
 		return entry.Name == t.FullName() || w.tables.IsAhead(entry.Entry)
 	})

@@ -156,14 +156,17 @@ func TestANameThatHasHadAnotherKeyIsStillSetAside(t *testing.T) {
 }
 
 func TestAnArchiveSetsAsideTheRowsWhoseKeysGetAnotherForm(t *testing.T) {
-	for query, moves := range map[string]bool{"protocol=canal-json": false, "protocol=debezium": true} {
-		t.Run(query, func(t *testing.T) {
-			f, before, after := newFixture(t), newDefinition(5, "t"), newDefinition(5, "t")
+	for _, test := range []struct {
+		protocol string
+		id       int64
+	}{{"canal-json", 5}, {"debezium", 5}, {"canal-json", 6}, {"debezium", 6}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			f, before, after, query, moves := newFixture(t), newDefinition(5, "t"), newDefinition(test.id, "t"), "protocol="+test.protocol, test.protocol == "debezium"
 			before.Columns[0].Type, after.Columns[0].Type = fairfeedv1.Column_INT, fairfeedv1.Column_BIGINT
 			w := f.openTables("{table}?"+query, asArchive)
 			must(t, w.list(before), w.deliver(edit(5, 1, "", "1=a")))
 			must(t, w.Define(destination.Schema{TS: 9, Lead: true, Changes: []*fairfeedv1.TableChange{{Before: before, After: after, Emptied: true, Snapshot: true}}}))
-			must(t, w.deliver(edit(5, 1, "", "1=a")))
+			must(t, w.deliver(edit(test.id, 1, "", "1=a")))
 			if _, moved := w.register.topics[f.prefix+"t_archived_5"]; moved != moves || len(f.compacted("t")) != 1 {
 				t.Errorf("the topic has %d rows, and one aside: %t", len(f.compacted("t")), moved)
 			}
