@@ -695,3 +695,29 @@ An independent model read every change to an existing test, scenario or check. N
 | Pages beside a wide window; the rest of second copies; history's streams and window; Redis's keys; `readers=partitions` | b20fe3bd, ffc378c1, d49a9210, d8ac0084, e0ebb547 | New rules, still exact |
 | SeaweedFS's volumes; `contend`; the archives' chapters in place of four expected failures | 5f5b6307, 64a87a4e, 6c3ad211 | As strict |
 | Other expected failures that became plain tests; `strictCatalog`; the feed's model; the two restored in the section above | | Stricter |
+
+## From `99f00f97` to `fc4df32f`
+
+An independent model's review, by reading but where it says otherwise. No scenario changed, nor the stand-in or the history check. Tests that only gained cases are left out.
+
+| Test | Commit | Verdict |
+|---|---|---|
+| The model of withholding | c0cf9cb9 to bca9f0fe | Stricter, and its pinned seeds play the same steps. Two excuses were **kinder** than [its list](rules-apply-forwards.md#no-name-is-excused): any table that a stream showed could take copies of secrets, and a flashback freed values in history that was not lost. fa8cbc45 narrowed both. The listed excuses are new, and so kinder, each for a stated history |
+| What that model still takes from the product | | It believes `create` that a table is left out for a tool's name, and the status that one is a shadow table. It asks the list which stops at a tool's name are needed. Any inherited rule, of whichever table, excuses a stop at an `ALTER` |
+| Relief's model | 2cb9b9b5 | Stricter: the same bounds, and sixteen more days |
+| The log's test of a device that is behind | c87dfd12 | A new rule, and **kinder**: a slice that a reader awaits is now [lost beyond 2 GiB overdue](bugs/slow-device-holds-up-the-log.md). Both sides of that bound are pinned |
+| The tests of a drain | 458547d0 | A little **kinder**, since one advance was enough. 6c88ac88 demands ten, and passed 200 runs |
+| `TestTheReadsOfARunShareAStream...` | 6c88ac88 | Restored: the stream must be kept, unless 2 s have passed. It passed 200 runs |
+| Sinks are created all at once again, with `--timeout 2m` | 9814f4f8 | Stricter in load, and **kinder** in time: these no longer show a check that takes over 8 s. The readers of DDL messages still get 8 GiB |
+| Kafka's chapter of rotations runs on kfake | b3ca7d8 | Stricter: it was an expected failure. A real broker still plays the departures |
+| `TestOpenSearch/idle` runs alone | f0478728 | A little **kinder** in set-up: no other sink waits behind its indexes |
+| Imports that give `--claim` | 4ad74914, 1835f8cc, 8b2b5a36 | A new rule. The random operator was **kinder**, since it did so after a needless refusal too. It now must have set rules since its export |
+| `TestNothingStartsBeforeALossThatTheLastRelease...` | 0664dd2b | Its expected failures pass on another input, in which the lost shard has a neighbour. The former input is among [what cannot be known](bugs/upgrade-forgets-a-judged-loss.md) |
+| `TestARefillWaitsForADeviceThatIsBehind` | 83fc7e80 | It was new, and failed 15 runs of 20. Its replacement is as strict: it passed 200 runs, and failed all 10 with the wait taken out |
+| `TestShardsChangeStreams...` | 2854a38d | Stricter. It lost the shards that are catching up, but `TestSimulationOfTwoStreams` catches a fault planted there |
+| `TestOrdinaryDDLOfATableWithAToolsName...`; `TestAChangeMayWithholdWhatIsYetToCome`; the feed's withheld shards | c0cf9cb9, fa8cbc45, e15b6fd7 | New rules, still exact |
+| The catalog's tests of restores | 6054f474 | As strict: only the original no longer beats by itself |
+| The test of a gap in one key | 23e430f9 | Gone with its code, which was undone |
+| `TestRunsOfSeveralJobsShareTheirReads`; other expected failures that became plain tests | | Stricter |
+
+The script `limits/where-list-is-copied-for-each-table` stays kinder, and still no test has a reader leave a lender that is slow but alive.
