@@ -55,7 +55,7 @@ After `5f0f7990` a model read the journal and the manual for every fault that th
 | Pullers did not exit after etcd was wiped | [Fixed](bugs/replaced-etcd-called-silent.md)†: the status names the remedy |
 | A puller, and a process of sinks, each vanished once | Leads. No log was kept |
 | `consume --until now` with `--where` hung once | A lead. Its path was read again, and 48 more runs among writes and DDLs all ended |
-| Pullers of 128 MiB reached 161 with 200 streams of tables | Not examined for this page, and nor were three PostgreSQL parts at 134. [Limits under 256 MiB](bugs/large-rows-pass-small-memory-limit.md) are listed for large rows |
+| Pullers of 128 MiB reached 161 with 200 streams of tables | Open. That case and the three PostgreSQL parts at 134 were not run again. [A limit of 128 MiB](bugs/large-rows-pass-small-memory-limit.md#one-count-for-all-stages) is passed with rows of 60 KB too, and four more cures failed |
 | A convoy's leader waits with no deadline | No bug, by reading. It waits only for a reader at a lower offset, so there is no cycle. That one has its own deadline running, or shares a fetch whose asker has, and leaves the convoy as it ends |
 | Sorters share unfairly | [Fixed](bugs/full-disk-fails-the-smaller-sorter.md) |
 | A rolling snapshot whose every send blocks gets no rows | No bug, by reading. With no pages, sends go on blocking only if [the changes alone outrun the consumer](shared-resources.md#what-it-costs), and the promises leave out the wait for one's own consumer |

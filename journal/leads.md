@@ -187,3 +187,4 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 - Seen once, under heavy load: a join with 300,000 ranges read a slice from the store.
 - Not tried: an ingest, a range delete or an unsafe recovery while a log is borrowed. No test has a reader leave a lender that is slow but alive.
 - Seen: an archive's moves leave empty `_archived_` indexes in OpenSearch.
+- Seen on busy cores, in seeds 79210 and 79213 of `slow/campaign.yaml`: 25 s after a puller's packet loss or thin flows had ended, newcomers still waited for "spare capacity" on its link. By reading, the link's controller lingers at a capacity that it measured during the fault.

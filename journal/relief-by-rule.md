@@ -48,8 +48,8 @@ That left 30 days of 10,000 failing, and later changes made it 9 of 2,000. A sec
 | That search gave a tenth of a share to a puller that had been left less | The least share takes no keys |
 | A sliver was the fullest thing in the cluster, caused recuts that helped nobody, and reset the others' counts | A sliver counts for nothing, and the merging of slices favours the larger share |
 
-**Days 0 to 9,999 are now clean.**
-In 1,600 days, of which those with two or three pullers were played, keys spent 6% less time on an overloaded puller, and there were 10% fewer plans.
+**Days 0 to 9,999 are now clean.** The rules were fitted to those. Of others, days 20,000 to 23,999 are clean too, but the last rule but one failed 3 of days 10,000 to 19,999.
+In 1,600 days, of which those with two or three pullers were played under that rule, keys spent 6% less time on an overloaded puller, and there were 10% fewer plans.
 The order of a map decides some ties, so a seed does not always play the same day. The tests play the first 50, and some that have failed.
 
 ## Campaigns
@@ -63,6 +63,15 @@ Seeds 79101 to 79115 ran three at a time, on four cores of a machine at a load o
 | 79111 | In time, but a silent stall | 46 s | The silence lay among restarts of two pullers, while placement was dead or slow. It was not traced further |
 | 79112 | 44 s | 50 s | One node owed 47 s |
 | 79114 | 34 s | Not run | One node owed 34 s |
+
+Seeds from 79201 then ran two at a time, on `8579e247` and four cores that other tests shared. No row was wrong.
+
+| Campaign | Passed | The others |
+|---|---|---|
+| `overload/campaign-tables.yaml` | 10 of 12 | In 79205 the cores were 99% busy. In 79204 one puller lent its log slowly for 30 s after its flows had been limited. Both passed when played alone |
+| `slow/campaign.yaml` | 5 of 16 | They were fresh after 31 s or more. In nine that were read, one node owed 27 to 42 s to snapshots, as above. In 79208 the busy machine stalled for 5 s, long after the faults. Alone, 79205 and 79208 passed, and 79210 and 79213 took 32 and 39 s |
+
+Three of those had a silent stall, and none did when played alone. In 79210 and 79213 the status named a link that was not full: [a lead](leads.md).
 
 ## What failed
 

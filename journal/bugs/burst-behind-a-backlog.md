@@ -35,6 +35,17 @@ A first version of the limit kept a stream's delay after ending it, and so ended
 The gauge failed at the very rate of the example above. It would add a second detector, and a call that no real node has been tried with, for the slow bursts alone.
 
 **What stands in the way.** Until its delay has passed, a late puller reads the same bytes whether or not a burst has begun. So it must either end every late stream, or hear from the node in time. At 200 MB/s, the 192 MiB that the shares leave last one second, which is the gauge's age.
-What is left to try is to keep streams prompt by following fewer shards live, and reading the rest as history, which the node does not queue. An operator can raise `cdc.sink-memory-quota`.
+An operator can raise `cdc.sink-memory-quota`.
+
+**Polling the busiest shards** was built in `aff00fa0`, and withdrawn in the next commit. While a stream was 3 s late and had a queue, an eighth of its shards went over to polls every 0.4 s, for 10 s each. The node queues nothing for those. These ran side by side, on four busy cores:
+
+| | Today's rule | With polls |
+|---|---|---|
+| Runs of this page's scenario, at 100 MB/s, that filled the quota | 2 of 2, with 107 shards ended | 0 of 2 |
+| Their longest lag, s | 48 | 55 |
+| `known/burst-delays-quiet-subscription.yaml`, the quiet one's lag p99 in one run, s | 45 | 68 |
+
+So it is the most promising so far. It was not kept, since it delays quiet subscriptions further, and was never tried where CPU is short or shards are many. Each poll is also a scan on a real TiKV. A burst in the first 3 s of lateness, or on shards that were quiet, is still not seen.
+Left to try: poll only the shards that make up most of the bytes, and only if they are few.
 
 **Test.** `feed.TestABurstBehindABacklogLeavesTheNodeRoom` is expected to fail.

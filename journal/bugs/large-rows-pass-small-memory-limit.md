@@ -53,11 +53,25 @@ One puller was profiled at 141 MiB. The code had 44, stacks 10, the runtime 8 an
 Another held three copies of 5 MiB, one of them made by a filter of changes. So about 50 MiB may be live, and the shares alone promise 48.
 
 The two steps that were [tried for large transactions](large-transactions-pass-small-memory.md) took transactions of three 5 MB rows from 125 to 119, and left seed 4 at 138. Each is one run.
-Left to try: have the log give its share to the disk while the heap is short. That would free at most 22 MiB, which is too little for the worst of these.
 
 Since [the code gives way](small-rows-pass-128-mib.md), seed 41072 peaks at 118 MiB. A row of a third of 128 MiB peaked at 127 to 132 in ten runs, so its test now has two fifths. The scenario, at 128 MiB and with four cores, still peaks at 166 and 155, and the second of those runs, which was being profiled, did not drain.
 Its heap then held about ten rows of 6 MB: four in pages of history, two in the log, and one each in a lock, a relay, a snapshot's page and a refill's read. Each stage lets one in when its share is full.
 Keeping so small a limit needs one count of such rows for all stages, with an order among them that cannot deadlock. That was not built.
+
+## One count for all stages
+
+The heap itself was tried as that count, in the scenario at 128 MiB with two cores for each puller, on busy cores. Each figure is one run's peak, in MiB. None of it was kept.
+
+| Each with those above it | Rows of 60 KB | Of about 1 MiB | Of 6 MB |
+|---|---|---|---|
+| Today | 133, 134 | 143, 138 | 182, and it did not drain in 90 s |
+| The log moves to its disk whatever the live heap has no room for | | 149 | |
+| Pooled buffers have four sizes to a doubling, since a row of 1 MiB took 2 | 127 | 147 | |
+| Either the shares of the log, the feed and pages are halved | | 140 | |
+| Or the rooms for messages shrink with the heap, down to 4 MiB | The streams never started | The same | |
+
+So **rows of 60 KB pass that limit too**, under such a load. The shares promise about 90 MiB, with the two rooms, where about 60 may be live. The peaks come within a second or two of a change of all leaders, which is sooner than the log gives way.
+With the log down to 4 MiB, 47 were in pooled buffers: the cursors' reads of the disk, encoded messages, and one message for each stream from the store. Why the smaller rooms stopped the streams was not traced.
 
 ## Many consumers of a large row, on a puller that is short of CPU
 

@@ -35,3 +35,5 @@ A read of history also [stays on a thin path](../placement.md#two-seeds) if the 
 
 **At full size,** with a fifth of the packets lost and seed 3512, a plain consumer's lag p99 was 6.1 s, and the newcomer was never live. That is [traced and fixed](../placement.md#a-puller-that-limps).
 One valid run since had a p99 of 2.7 s and a longest lag of 4.0 s, and was live at 171 s, where the check asks 170. What stays open is the goal of 2.5 s, and a plain consumer's peak as the fault begins, which reached 5.1 s at a tenth of the size.
+
+Since [relief settles sooner](../relief-by-rule.md#the-model), one small run with a fifth of the packets lost had a p99 of 1.8 s, and one with 40% of the CPU stayed under 5 s. Nothing was changed for loss itself, and the full size was not run again.
