@@ -69,7 +69,7 @@ Seeds from 79201 then ran two at a time, on `8579e247` and four cores that other
 | Campaign | Passed | The others |
 |---|---|---|
 | `overload/campaign-tables.yaml` | 10 of 12 | In 79205 the cores were 99% busy. In 79204 one puller lent its log slowly for 30 s after its flows had been limited. Both passed when played alone |
-| `slow/campaign.yaml` | 5 of 16 | They were fresh after 31 s or more. In nine that were read, one node owed 27 to 42 s to snapshots, as above. In 79208 the busy machine stalled for 5 s, long after the faults. Alone, 79205 and 79208 passed, and 79210 and 79213 took 32 and 39 s |
+| `slow/campaign.yaml` | 5 of 16 | They were fresh after 31 to 63 s. In ten, one node owed 27 to 42 s to snapshots, as above. In 79208 the busy machine stalled for 5 s, long after the faults. Alone, 79205 and 79208 passed, and 79210 and 79213 took 32 and 39 s |
 
 Three of those had a silent stall, and none did when played alone. In 79210 and 79213 the status named a link that was not full: [a lead](leads.md).
 
