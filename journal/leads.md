@@ -5,13 +5,12 @@ Suspicions that nobody has followed up. Each comes from a model's reading of the
 ## Seen in the last runs
 
 - History seed 94064 broke `fenced` twice on starved cores, and passed with room. [Its record was lost unread](last-check.md).
-- In history seed 96136 with `--extras all`, on starved cores, a puller did not exit on SIGTERM. Its stacks were deleted unread.
+- In history seed 96136 with `--extras all`, on starved cores, a puller did not exit on SIGTERM. Its stacks were deleted unread. The check says so of any puller that is still stopping when its own time is up.
 - An OpenSearch sink once gave its reader nothing for 100 s.
 - In one of three runs of `pullers-fail.yaml`, a Go consumer of scattered keys [lagged 5.1 s](final-runs.md).
 
 ## Sinks
 
-- An archive in a replica, a topic or files knows of no rotation that ran while its table was left out. The next table of that name then replaces its rows of the same keys, as after a `TRUNCATE`. A webhook's receiver is told of none that a seek skips.
 - An archive in files, in Kafka or behind a webhook [knows of no swap](archive-notes.md) in history that it has lost, or from before the upgrade. A later `DROP` of the former table counts, if it is not skipped.
 - The readers of an archive in files give each key's last row. So once a column is withheld, the values that live rows had in it are only in the earlier files.
 

@@ -64,6 +64,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### PostgreSQL, files and their readers
 
+- [A table that was rotated while it was left out has its kept rows replaced](rotation-while-left-out-overwrites.md)
 - [After a loss of etcd, the files that a crash left unlisted stay for good](unlisted-files-outlast-lost-etcd.md)
 - [After etcd is lost and a place restored, a late marker holds the sink until it is deleted](late-marker-waits-after-lost-etcd.md)
 

@@ -206,6 +206,17 @@ func (r *trial) playDepartures() {
 	p.step("CREATE TABLE b LIKE a; INSERT b (id, n) VALUES (506, 1)")
 }
 
+func (r *trial) rotateWhileLeftOut() {
+	p := r.beginPurges()
+	p.run("CREATE DATABASE " + p.database + "_out")
+	p.purge("a")
+	p.judge("a delete")
+	p.ask("change", "--force --remove-table "+p.database+".a")
+	p.run(fmt.Sprintf("RENAME TABLE a TO %s_out.a; CREATE TABLE a LIKE b; INSERT a (id, n) VALUES (501, 1)", p.database))
+	p.ask("change", "--force --add-table "+p.database+".a")
+	p.judge("the next table of its name is added")
+}
+
 // playWithholding has the rules leave out the tracers' column.
 func (r *trial) playWithholding() {
 	p := r.beginPurges()

@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -79,7 +80,7 @@ func TestEverySinkConforms(t *testing.T) {
 	near, far, dir := start(), start(), t.TempDir()
 	near.runSinksHere(t, dir)
 	far.runSinksHere(t, dir, far.farEtcd(t)...)
-	play := func(t *testing.T, name, chapter string, open func(*trial) sinkTarget) []string {
+	play := func(t *testing.T, name, chapter string, open func(*trial) sinkTarget, steps func(*trial)) []string {
 		f := near
 		if chapter == "crowds" {
 			f = far
@@ -87,7 +88,7 @@ func TestEverySinkConforms(t *testing.T) {
 		r := &trial{refillCase: refillCase{topics{front: f}, f.createDatabase(t, name+"_"+chapter)}, tripwire: new(tripwire), dir: dir, chapter: chapter}
 		r.sinkTarget = open(r)
 		r.begin()
-		chapters[chapter](r)
+		steps(r)
 		return r.wrong
 	}
 	kinds := sideBySide{t: t}
@@ -98,16 +99,23 @@ func TestEverySinkConforms(t *testing.T) {
 			defer each.Wait()
 			for chapter := range chapters {
 				each.run(chapter, func(t *testing.T) {
-					for _, wrong := range play(t, name, chapter, open) {
+					for _, wrong := range play(t, name, chapter, open, chapters[chapter]) {
 						t.Error(wrong)
 					}
 				})
 			}
 		})
 	}
+	kinds.run("a rotation while left out", func(t *testing.T) {
+		var lost error
+		if wrong := play(t, "unseen", "departures", folder, (*trial).rotateWhileLeftOut); len(wrong) > 0 {
+			lost = errors.New(wrong[0])
+		}
+		testtool.KnownIssue(t, "rotation-while-left-out-overwrites", lost)
+	})
 	for chapter, fault := range plantedFaults {
 		kinds.run("planted in "+chapter, func(t *testing.T) {
-			if wrong := play(t, "planted", chapter, func(r *trial) sinkTarget { return newMemory(r, fault) }); len(wrong) == 0 {
+			if wrong := play(t, "planted", chapter, func(r *trial) sinkTarget { return newMemory(r, fault) }, chapters[chapter]); len(wrong) == 0 {
 				t.Errorf("the suite passes a store that %s", fault)
 			} else {
 				t.Logf("a store that %s: %s", fault, wrong[0])
