@@ -69,7 +69,7 @@ The last release's own package made 3,114 lists of random histories, with 245,86
 
 ## A stricter model
 
-`go test ./internal/tidb/view -run RandomHistories -timeout 0 -histories 1000000 -first-history 210000000` plays a million, best with `GOGC=800`. A history takes 13 to 17 ms of a core, so that is about nine minutes on 32 cores. **It has still not been run.** A failure comes with as few steps as will show it.
+`go test ./internal/tidb/view -run RandomHistories -timeout 0 -histories 1000000 -first-history 210000000` plays a million, best with `GOGC=800`. A history takes 13 to 17 ms of a core, so that is about nine minutes on 32 cores. [It has since been run](#the-million). A failure comes with as few steps as will show it.
 
 Seeds from 200,000,000 have generated columns, a second condition, an `ALTER` that drops a column and adds another, and more lag. Each leaves out about half of the kinds of step. From 300,000,000, tools use all their names for a leftover, gh-ost keeps columns' ids, and an answer may exclude a table too. Lower seeds play what they did, and the oracle is stricter for all:
 
@@ -120,6 +120,13 @@ An independent review found two more that had crept in, and they are gone again:
 
 **Planted faults.** Two independent model-run testers each planted eight, without reading the oracle. At first the model caught four and three of them. With the checks above it catches all sixteen, but for five it takes a logged history, and four of those were written for the purpose. So a third set would probably show further gaps.
 
+
+## The million
+
+Seeds 300,000,000 to 300,999,999 were first played while the code was mended. About one in 20,000 failed, and each was traced: roughly half to [the product](bugs/stricter-model-finds-tools-names.md), and the rest to the oracle.
+On the final code, 895,000 of them were played again, and 3 [failed](bugs/rare-histories-of-withholding.md).
+
+**So a million do not yet pass.** And those seeds are no longer new: expect other seeds to fail about as often as these did at first. Of the closer ones from 400,000,000, only 10,000 have been played, on earlier code.
 
 ## What no rule can know
 

@@ -53,6 +53,9 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### Consumers, takeovers and gateways
 
+- [A tool's second leftover, once renamed and admitted, is sent without its original's rules](renamed-leftover-loses-its-rules.md)
+- [A few histories in a million fail the model of withholding](rare-histories-of-withholding.md)
+- [An online schema change of a table with a name of over 59 characters stops a stream that withholds](cut-names-stop-a-tool.md)
 - [After two swaps behind a stop, the answer counts only from the command](second-swap-voids-the-answer.md)
 - [A worker that reads over HTTP and is frozen keeps its part from the spares](frozen-http-worker-keeps-its-part.md) (partly fixed)
 - [Each restart of a puller began a successor's wait again](restarts-prolong-takeover.md) (partly fixed)

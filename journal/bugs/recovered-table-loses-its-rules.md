@@ -8,6 +8,6 @@
 
 **Fix.** A list keeps the ids of narrowed tables that have gone, until the GC safepoint passes. A trail also links an id that comes back.
 
-**What cannot be known.** The same test ran gh-ost twice with no command between, renamed the second leftover, and admitted it by name. That is sent whole, unless the consumer has yet to pass the rename. No command has seen that id and streams record nothing, so it is a waiting table like any that SQL has copied. The manual says so.
+**What cannot be known.** The same test ran gh-ost twice with no command between, renamed the second leftover, and admitted it by name. That is sent whole, unless the consumer has yet to pass the rename. No command has seen that id and streams record nothing, so it is a waiting table like any that SQL has copied. It [stays open](renamed-leftover-loses-its-rules.md).
 
 **Tests.** `view.TestARecoveredTableKeepsItsRulesThroughACommand`, and history 300,042,916.
