@@ -187,3 +187,11 @@ These could have lost or spoilt data. No try showed that, which does not rule th
 - Not tried: an ingest, a range delete or an unsafe recovery while a log is borrowed. No test has a reader leave a lender that is slow but alive.
 - Seen: an archive's moves leave empty `_archived_` indexes in OpenSearch.
 - Seen on busy cores, in seeds 79210 and 79213 of `slow/campaign.yaml`: 25 s after a puller's packet loss or thin flows had ended, newcomers still waited for "spare capacity" on its link. By reading, the link's controller lingers at a capacity that it measured during the fault.
+
+## Remedies that fall short
+
+All three were seen, and none has a test.
+
+- A topic with `ddl=true` that has lost a DDL's message stops, and asks for new topics. A seek with a snapshot is still accepted there, after which a new reader fails at the unknown column. The remedy that the stop names was not run.
+- After a restore of etcd, `resume --claim` takes a sink back to the destination that it had left. The status says so first. A file sink cannot then return to its later folder.
+- If a second cluster has inherited a folder with `create --claim`, `resume --claim` in the first holds the second and stops itself. Claiming again in the second mends that.

@@ -152,3 +152,5 @@ Of the seven, two were early watermarks in copies that were first read after the
 - Imports by TiDB, `RECOVER`, flashbacks, lost history, and withholding by rules for single tables' columns and rows.
 - A stream's definitions for the time before its last command, and that time's changes of tables that the command rescans or narrows. The lost deletes lay there, and showed only because inserts came as updates.
 - Tokens, TLS, the stated limits, alerts and deployment, and any real TiKV or TiDB.
+
+[This patch](reproductions/record-check.patch) has the changes to the checker, and every seed's flags.
