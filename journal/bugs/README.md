@@ -1082,6 +1082,7 @@ It has a test that is expected to fail, marked with `testtool.KnownIssue`, or el
 
 ### The project's own tests
 
+- [A test of the catalog's watch stopped waiting for its delete](watch-test-waited-for-an-outdated-head.md)
 - [A test of a restore left the original catalog beating](restored-catalogs-original-kept-beating.md)
 - [A test's bucket held its first writes for longer than a sink's check](bucket-holds-its-first-writes.md)
 - [A fault test removed a table that might be gone](fault-test-removes-a-dropped-table.md)

@@ -45,8 +45,9 @@ func TestWatchSignalsWhatChanged(t *testing.T) {
 	if w.ScanCap() != 9 {
 		t.Errorf("the scan cap is %d", w.ScanCap())
 	}
+	last := w.Cached("orders")
 	check(t, writer.Delete(w.ctx, "orders"))
-	<-second.Outdated()
+	<-last.Outdated()
 	_, err := w.Get(w.ctx, "orders")
 	wantError(t, err, codes.NotFound, `"orders"`)
 }
